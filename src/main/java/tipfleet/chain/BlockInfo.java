@@ -1,0 +1,24 @@
+package tipfleet.chain;
+
+import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Hash;
+
+/** What the feed registers: a block's header, and the size and content digest of its block file. */
+public record BlockInfo(BlockHeader header, long sizeBytes, Hash digest) {
+    public Hash hash() {
+        return header.hash();
+    }
+
+    public Hash parent() {
+        return header.parent();
+    }
+
+    public long height() {
+        return header.height();
+    }
+
+    @Override
+    public String toString() {
+        return header.toString();
+    }
+}

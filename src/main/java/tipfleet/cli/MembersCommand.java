@@ -1,0 +1,6 @@
+package tipfleet.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(name = "members", hidden = true)
+final class MembersCommand {}

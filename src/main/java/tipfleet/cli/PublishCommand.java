@@ -1,0 +1,6 @@
+package tipfleet.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(name = "publish", hidden = true)
+final class PublishCommand {}

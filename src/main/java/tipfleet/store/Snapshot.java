@@ -1,0 +1,53 @@
+package tipfleet.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.ledger.Account;
+import tipfleet.ledger.Address;
+import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Bytes;
+import tipfleet.ledger.Hash;
+
+/**
+ * The ledger as it stood after one block. Any thread may read it while it is pinned; results outlive the pin.
+ *
+ * <p>Every read throws {@link DamagedDataException} rather than return bytes that fail their checksum.
+ */
+public interface Snapshot extends AutoCloseable {
+    BlockHeader header();
+
+    /** The block at that height on this snapshot's chain. */
+    @Nullable
+    BlockHeader block(long height);
+
+    /** The block with that hash, if it is on this snapshot's chain. */
+    @Nullable
+    BlockHeader block(Hash hash);
+
+    /** The {@code ethereum} member of a block on this chain. */
+    Bytes ethereum(BlockHeader block);
+
+    /** Up to {@code limit} transactions of a block on this chain, in block order from {@code firstIndex}. */
+    List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit);
+
+    /** The newest transaction on this chain with that hash. */
+    @Nullable
+    StoredTransaction transaction(Hash hash);
+
+    default Account account(Address address) {
+        return account(address, header().height());
+    }
+
+    /** The account after the block at {@code height}, which must not be below the height that the pin keeps. */
+    Account account(Address address, long height);
+
+    /** Up to {@code limit} transactions sent or received strictly before that place, newest first, each once. */
+    List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit);
+
+    /** Takes one more pin, unless the last one is already gone. Each pin needs its own {@link #close}. */
+    boolean tryRetain();
+
+    /** Releases one pin. */
+    @Override
+    void close();
+}
