@@ -3,6 +3,7 @@ package tipfleet.query;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Tip;
+import tipfleet.store.DamagedDataException;
 import tipfleet.store.Snapshot;
 
 /** The one way for a request to learn which snapshot it may be answered from. Any thread may call it. */
@@ -19,6 +20,9 @@ public interface TipGate {
 
     /** Whether a query would be answered now. */
     boolean ready();
+
+    /** A read met damaged data, and its request was refused. Called on an event loop, so it must not block. */
+    void damaged(DamagedDataException cause);
 
     /** The gate's decision. */
     sealed interface Admission {}
