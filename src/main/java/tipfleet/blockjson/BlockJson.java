@@ -1,0 +1,147 @@
+package tipfleet.blockjson;
+
+import java.io.ByteArrayInputStream;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
+import tipfleet.ledger.Account;
+import tipfleet.ledger.Block;
+import tipfleet.ledger.Bytes;
+import tipfleet.ledger.Transaction;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads and writes one block as JSON, streaming. Neither direction closes its stream. */
+public final class BlockJson {
+    static final int MAX_DEPTH = 32;
+    static final int MAX_MEMBERS = 1024;
+    static final int MAX_NAME_LENGTH = 256;
+    static final int MAX_STRING_LENGTH = 64 << 20;
+
+    static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_DEPTH)
+                    .maxNameLength(MAX_NAME_LENGTH)
+                    .maxStringLength(MAX_STRING_LENGTH)
+                    .build())
+            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .build();
+
+    private BlockJson() {}
+
+    /**
+     * Reads a block that fills the stream. Unknown members are ignored; a repeated member, transaction or account is
+     * refused.
+     *
+     * @throws MalformedBlockException if the text is at fault; any other exception is the stream's own
+     */
+    public static Block read(InputStream in) throws IOException {
+        return parse(in, json -> new BlockReader(json).block());
+    }
+
+    /**
+     * The form in which an {@code ethereum} member is stored and compared: no white space, and members sorted by name.
+     * Strings and numbers keep their values and spelling.
+     *
+     * @throws IllegalArgumentException if the bytes are not one JSON object within the limits
+     */
+    public static Bytes canonical(byte[] jsonObject) {
+        try {
+            return parse(new ByteArrayInputStream(jsonObject), CanonicalJson::object);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    private static <T> T parse(InputStream in, Function<JsonParser, T> reader) throws IOException {
+        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), in)) {
+            try {
+                json.nextToken();
+                T value = reader.apply(json);
+                if (json.nextToken() != null) {
+                    throw new MalformedBlockException(FieldPath.ROOT, "more text follows the closing brace");
+                }
+                return value;
+            } catch (BlockReader.BadField e) {
+                throw new MalformedBlockException(FieldPath.of(json, e.member), e.problem);
+            } catch (IllegalArgumentException e) {
+                throw new MalformedBlockException(FieldPath.of(json), String.valueOf(e.getMessage()));
+            } catch (JacksonIOException e) {
+                throw e;
+            } catch (JacksonException e) {
+                throw new MalformedBlockException(FieldPath.of(json), FieldPath.syntaxError(json, e));
+            }
+        } catch (JacksonIOException e) {
+            if (e.getCause() instanceof CharConversionException) {
+                throw new MalformedBlockException(FieldPath.ROOT, "expected JSON in UTF-8");
+            }
+            throw e.getCause();
+        }
+    }
+
+    /** Writes the block on one line, in the form that {@link #read} takes. */
+    public static void write(Block block, OutputStream out) throws IOException {
+        try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
+            json.writeStartObject();
+            json.writeNumberProperty("height", block.height());
+            json.writeStringProperty("hash", block.hash().toString());
+            json.writeStringProperty("parent", block.parent().toString());
+            json.writeNumberProperty("time", block.time());
+            json.writeArrayPropertyStart("transactions");
+            block.transactions().forEach(transaction -> write(transaction, json));
+            json.writeEndArray();
+            json.writeArrayPropertyStart("accounts");
+            block.accounts().forEach(account -> write(account, json));
+            json.writeEndArray();
+            writeEthereum(block.ethereum(), json);
+            json.writeEndObject();
+        } catch (JacksonIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private static void write(Transaction transaction, JsonGenerator json) {
+        json.writeStartObject();
+        json.writeStringProperty("hash", transaction.hash().toString());
+        json.writeStringProperty("from", transaction.from().toString());
+        if (transaction.to() == null) {
+            json.writeNullProperty("to");
+        } else {
+            json.writeStringProperty("to", transaction.to().toString());
+        }
+        json.writeStringProperty("value", transaction.value().digits());
+        json.writeStringProperty("fee", transaction.fee().digits());
+        json.writeNumberProperty("nonce", transaction.nonce());
+        json.writeStringProperty("status", transaction.succeeded() ? "success" : "failed");
+        json.writeStringProperty("data", transaction.data().toString());
+        writeEthereum(transaction.ethereum(), json);
+        json.writeEndObject();
+    }
+
+    private static void write(Account account, JsonGenerator json) {
+        json.writeStartObject();
+        json.writeStringProperty("address", account.address().toString());
+        json.writeStringProperty("balance", account.balance().digits());
+        json.writeNumberProperty("nonce", account.nonce());
+        json.writeEndObject();
+    }
+
+    private static void writeEthereum(Bytes canonical, JsonGenerator json) {
+        if (!canonical.isEmpty()) {
+            json.writeName("ethereum");
+            json.writeRawValue(new String(canonical.array(), StandardCharsets.UTF_8));
+        }
+    }
+}
