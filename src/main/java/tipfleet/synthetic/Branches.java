@@ -14,6 +14,9 @@ final class Branches {
     /** No fork parts from the chain further than this below the greatest height so far. The fleet allows 16. */
     static final int MAX_DIG = 12;
 
+    /** Shallow forks are the commonest. */
+    private static final int[] DEPTHS = {1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5, MAX_DEPTH};
+
     /**
      * A branch switch.
      *
@@ -47,8 +50,7 @@ final class Branches {
     }
 
     private Optional<Fork> newBranch(SyntheticBlock head, RandomGenerator random) {
-        // The lesser of two draws: shallow forks are the commonest.
-        int depth = 1 + Math.min(random.nextInt(MAX_DEPTH), random.nextInt(MAX_DEPTH));
+        int depth = DEPTHS[random.nextInt(DEPTHS.length)];
         int length = Math.max(1, depth + random.nextInt(-1, 2));
         var abandoned = new ArrayList<SyntheticBlock>();
         SyntheticBlock parent = head;

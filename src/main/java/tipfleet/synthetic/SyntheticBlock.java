@@ -19,7 +19,7 @@ import tipfleet.ledger.Transaction;
  * @param accounts the state, after this block, of every account that it changed
  */
 public record SyntheticBlock(
-        BlockName name,
+        SyntheticName name,
         int parentSequence,
         BlockHeader header,
         Duration delay,

@@ -46,7 +46,7 @@ public final class SyntheticLedger {
         forkBlocksLeft = Math.max(0, forkBlocksLeft - 1);
         elapsedMillis += delay.toMillis();
 
-        var name = new BlockName(settings, sequence++);
+        var name = new SyntheticName(settings, sequence++);
         Payments payments = maker.fill(name.sequence(), random);
         var header = new BlockHeader(
                 parent == null ? FIRST_HEIGHT : parent.header().height() + 1,

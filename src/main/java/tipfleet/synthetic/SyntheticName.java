@@ -10,7 +10,7 @@ import tipfleet.ledger.Hash;
  *
  * @param sequence the block's place in the order of publishing, from 0, counting every branch
  */
-public record BlockName(LedgerSettings settings, int sequence) {
+public record SyntheticName(LedgerSettings settings, int sequence) {
     /** Raise this with any change to the generator, so that ledgers of other versions are not taken for ours. */
     private static final long GENERATOR_VERSION = 1;
 
@@ -27,7 +27,7 @@ public record BlockName(LedgerSettings settings, int sequence) {
     }
 
     /** Empty unless the hash is that of a synthetic block. */
-    public static Optional<BlockName> of(Hash hash) {
+    public static Optional<SyntheticName> of(Hash hash) {
         long seed = hash.w1() ^ Mix.of(hash.w0(), 1);
         long shape = hash.w2() ^ Mix.of(hash.w0(), 2);
         long place = hash.w3() ^ Mix.of(hash.w0(), 3);
@@ -40,7 +40,7 @@ public record BlockName(LedgerSettings settings, int sequence) {
                 Duration.ofMillis(place >>> Integer.SIZE),
                 (int) (shape & ((1 << FORK_BITS) - 1)),
                 (int) ((shape >>> FORK_BITS) & ((1 << ACCOUNT_BITS) - 1)));
-        return Optional.of(new BlockName(settings, (int) place));
+        return Optional.of(new SyntheticName(settings, (int) place));
     }
 
     private static long checksum(long seed, long shape, long place) {
