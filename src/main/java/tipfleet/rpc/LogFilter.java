@@ -1,0 +1,99 @@
+package tipfleet.rpc;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tipfleet.ledger.Address;
+import tipfleet.ledger.Hash;
+import tipfleet.ledger.Hex;
+import tipfleet.rpc.BlockRef.Position;
+import tipfleet.rpc.BlockRef.Tag;
+import tipfleet.rpc.LogsBloom.Probe;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The argument of {@code eth_getLogs}.
+ *
+ * @param blockHash the one block to search, in place of the range
+ * @param topics what each topic must be, by position
+ */
+record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf addresses, List<AnyOf> topics) {
+    private static final int MAX_TOPICS = 4;
+    private static final int MAX_ALTERNATIVES = 1_000;
+
+    static LogFilter parse(JsonNode json) {
+        if (!json.isObject()) {
+            throw new IllegalArgumentException("expected a filter object");
+        }
+        JsonNode hash = json.path("blockHash");
+        JsonNode from = json.path("fromBlock");
+        JsonNode to = json.path("toBlock");
+        if (!Params.isAbsent(hash) && !(Params.isAbsent(from) && Params.isAbsent(to))) {
+            throw new IllegalArgumentException("cannot specify both blockHash and fromBlock/toBlock");
+        }
+        JsonNode topics = json.path("topics");
+        if (!(topics.isArray() || Params.isAbsent(topics)) || topics.size() > MAX_TOPICS) {
+            throw new IllegalArgumentException("topics must be an array of at most " + MAX_TOPICS);
+        }
+        return new LogFilter(
+                Params.isAbsent(hash) ? null : Params.hash(hash),
+                Params.isAbsent(from) ? Tag.LATEST : BlockRef.position(from),
+                Params.isAbsent(to) ? Tag.LATEST : BlockRef.position(to),
+                AnyOf.parse(json.path("address"), Address.BYTES),
+                topics.valueStream().map(LogFilter::topic).toList());
+    }
+
+    /** As in geth, a null among a topic's alternatives matches anything. */
+    private static AnyOf topic(JsonNode json) {
+        return json.valueStream().anyMatch(JsonNode::isNull) && json.isArray()
+                ? AnyOf.ANYTHING
+                : AnyOf.parse(json, Hash.BYTES);
+    }
+
+    boolean mayMatch(LogsBloom bloom) {
+        return !bloom.isEmpty() && addresses.mayBeIn(bloom) && topics.stream().allMatch(topic -> topic.mayBeIn(bloom));
+    }
+
+    boolean matches(JsonNode log) {
+        JsonNode actual = log.path("topics");
+        if (actual.size() < topics.size() || !addresses.matches(log.path("address"))) {
+            return false;
+        }
+        for (int i = 0; i < topics.size(); i++) {
+            if (!topics.get(i).matches(actual.path(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Alternatives, by their lower-case hex. With none, anything matches. */
+    record AnyOf(Map<String, Probe> values) {
+        static final AnyOf ANYTHING = new AnyOf(Map.of());
+
+        static AnyOf parse(JsonNode json, int bytesEach) {
+            if (Params.isAbsent(json)) {
+                return ANYTHING;
+            }
+            if (json.size() > MAX_ALTERNATIVES) {
+                throw new IllegalArgumentException("at most " + MAX_ALTERNATIVES + " alternatives are allowed");
+            }
+            Map<String, Probe> values = new HashMap<>();
+            for (JsonNode value : json.isArray() ? json : List.of(json)) {
+                byte[] bytes = Hex.parse(Params.text(value), bytesEach);
+                values.put(Hex.format(bytes), Probe.of(bytes));
+            }
+            return new AnyOf(values);
+        }
+
+        boolean matches(JsonNode value) {
+            return values.isEmpty() || values.containsKey(value.stringValue("").toLowerCase(Locale.ROOT));
+        }
+
+        boolean mayBeIn(LogsBloom bloom) {
+            return values.isEmpty() || values.values().stream().anyMatch(bloom::mayContain);
+        }
+    }
+}
