@@ -11,6 +11,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Tests tagged "tools" need programs other than the JDK. The profile of that name adds them. -->
+    <excludedGroups>tools</excludedGroups>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
   </properties>
 
@@ -25,6 +27,9 @@
   <dependencies>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-epoll</artifactId></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-x86_64</classifier></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-aarch_64</classifier></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-cbor</artifactId></dependency>
     <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId></dependency>
@@ -123,6 +128,10 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>tools</id>
+      <properties><excludedGroups>nothing</excludedGroups></properties>
+    </profile>
     <!-- Format check, Error Prone and NullAway. On unless -Dquick is given. -->
     <profile>
       <id>lint</id>

@@ -1,0 +1,16 @@
+package tipfleet.node;
+
+import org.jspecify.annotations.Nullable;
+
+/** Something that the operator must put right. The command prints the message alone and exits with status 2. */
+public final class SetupException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public SetupException(String message) {
+        super(message);
+    }
+
+    public SetupException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+}
