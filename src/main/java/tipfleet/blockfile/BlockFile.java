@@ -1,0 +1,142 @@
+package tipfleet.blockfile;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tipfleet.chain.BlockInfo;
+import tipfleet.ledger.Account;
+import tipfleet.ledger.Address;
+import tipfleet.ledger.Block;
+import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Bytes;
+import tipfleet.ledger.Hash;
+import tipfleet.ledger.Transaction;
+
+/**
+ * Reads one block file. Making one reads nothing, and any thread may use it.
+ *
+ * <p>Every method throws {@link DamagedFileException} rather than return bytes that fail their checksum.
+ */
+public final class BlockFile {
+    /** Enough for most transactions to take one read. */
+    private static final int USUAL_FRAME_BYTES = 512;
+
+    private final BlockInfo info;
+    private final Frames frames;
+
+    public BlockFile(BlockInfo info, ByteSource source) {
+        this.info = info;
+        this.frames = new Frames(source, info.hash(), info.sizeBytes());
+    }
+
+    /** Makes a result from a transaction and its index in the block. */
+    @FunctionalInterface
+    public interface TransactionMapper<T> {
+        T map(BlockHeader block, int index, Transaction transaction);
+    }
+
+    /** Checks a whole file against its registered size and content digest. */
+    public static void verify(Path file, BlockInfo info) throws IOException {
+        long size = Files.size(file);
+        if (size != info.sizeBytes()) {
+            throw new DamagedFileException("the file has " + size + " bytes, not " + info.sizeBytes());
+        }
+        if (!ChunkDigests.of(file).root().equals(info.digest())) {
+            throw new DamagedFileException("the file does not match its content digest");
+        }
+    }
+
+    /** Describes the file of a block of which only the hash and digest are known. Checks only its first frame. */
+    public static BlockInfo describe(Path file, Hash hash, Hash digest) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            long size = channel.size();
+            return new BlockInfo(
+                    layout(new Frames(ByteSource.of(channel), hash, size)).header(), size, digest);
+        }
+    }
+
+    /** The block as it was published, after checking the whole file. */
+    public static Block decode(Path file, BlockInfo info) throws IOException {
+        verify(file, info);
+        try (FileChannel channel = FileChannel.open(file)) {
+            return new BlockFile(info, ByteSource.of(channel)).decode();
+        }
+    }
+
+    public BlockIndex loadIndex() throws IOException {
+        return new BlockIndex(frames, layout());
+    }
+
+    public Bytes ethereum() throws IOException {
+        ByteBuffer payload = frames.read(layout().ethereum(), USUAL_FRAME_BYTES);
+        return Bytes.read(payload, payload.remaining());
+    }
+
+    /** The position of the transaction with that index, or the end of the last one for an index past it. */
+    public int position(int index) throws IOException {
+        int slot = Math.clamp(index, 0, info.header().transactionCount());
+        ByteBuffer group = frames.read(Layout.groupPosition(slot / Layout.GROUP_POSITIONS), Layout.GROUP_BYTES);
+        return group.getInt(group.position() + slot % Layout.GROUP_POSITIONS * Integer.BYTES);
+    }
+
+    /** The transaction at a position that an index gave. */
+    public <T> T transaction(int position, TransactionMapper<T> mapper) throws IOException {
+        return map(frames.read(position, USUAL_FRAME_BYTES), mapper);
+    }
+
+    /** Up to {@code limit} transactions, in block order from {@code firstIndex}. */
+    public <T> List<T> transactions(int firstIndex, int limit, TransactionMapper<T> mapper) throws IOException {
+        int count = Math.min(limit, info.header().transactionCount() - firstIndex);
+        if (count <= 0) {
+            return List.of();
+        }
+        int from = position(firstIndex);
+        ByteBuffer span = frames.span(from, position(firstIndex + count) - from);
+        List<T> results = new ArrayList<>(count);
+        while (span.hasRemaining()) {
+            results.add(map(frames.next(span, from), mapper));
+        }
+        return results;
+    }
+
+    private <T> T map(ByteBuffer payload, TransactionMapper<T> mapper) {
+        return mapper.map(info.header(), (int) Fields.getVarint(payload, "index"), Fields.getTransaction(payload));
+    }
+
+    private Block decode() throws IOException {
+        BlockHeader header = info.header();
+        IntBuffer order =
+                frames.read(layout().accountOrder(), USUAL_FRAME_BYTES).asIntBuffer();
+        Account[] accounts = new Account[order.remaining()];
+        loadIndex().scanAccounts((bytes, keyAt, valueAt, valueLength) -> {
+            Address address = Address.read(ByteBuffer.wrap(bytes, keyAt, Address.BYTES));
+            accounts[order.get()] = Fields.getState(ByteBuffer.wrap(bytes, valueAt, valueLength), address);
+        });
+        return new Block(
+                header.height(),
+                header.hash(),
+                header.parent(),
+                header.time(),
+                transactions(0, header.transactionCount(), (_, _, transaction) -> transaction),
+                Arrays.asList(accounts),
+                ethereum());
+    }
+
+    private Layout layout() throws IOException {
+        Layout layout = layout(frames);
+        if (!layout.header().equals(info.header())) {
+            throw new DamagedFileException("the file's header is not the registered one");
+        }
+        return layout;
+    }
+
+    private static Layout layout(Frames frames) throws IOException {
+        return Layout.read(frames.read(0, Layout.FRAME_BYTES));
+    }
+}

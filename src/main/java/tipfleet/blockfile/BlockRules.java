@@ -1,0 +1,47 @@
+package tipfleet.blockfile;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import tipfleet.ledger.Account;
+import tipfleet.ledger.Block;
+import tipfleet.ledger.Transaction;
+
+/** What a block must satisfy beyond the syntax of the form that it was published in. */
+public final class BlockRules {
+    private BlockRules() {}
+
+    /** Throws {@link InvalidBlockException} for the first field that breaks a rule. */
+    public static void check(Block block) {
+        if (block.height() < 0 || block.height() == Long.MAX_VALUE) {
+            throw new InvalidBlockException("height", "must be from 0 to " + (Long.MAX_VALUE - 1));
+        }
+        if (block.time() < 0) {
+            throw new InvalidBlockException("time", "must not be negative");
+        }
+        if (block.hash().equals(block.parent())) {
+            throw new InvalidBlockException("parent", "must differ from the block's own hash");
+        }
+        checkItems("transactions", block.transactions(), "hash", Transaction::hash, Transaction::nonce);
+        checkItems("accounts", block.accounts(), "address", Account::address, Account::nonce);
+    }
+
+    private static <T> void checkItems(
+            String list, List<T> items, String keyField, Function<T, ?> key, ToLongFunction<T> nonce) {
+        Map<Object, Integer> seen = HashMap.newHashMap(items.size());
+        for (int i = 0; i < items.size(); i++) {
+            T item = items.get(i);
+            if (nonce.applyAsLong(item) < 0) {
+                throw new InvalidBlockException("%s[%d].nonce".formatted(list, i), "must not be negative");
+            }
+            Integer earlier = seen.put(key.apply(item), i);
+            if (earlier != null) {
+                throw new InvalidBlockException(
+                        "%s[%d].%s".formatted(list, i, keyField),
+                        "%s is listed twice, first as %s[%d]".formatted(key.apply(item), list, earlier));
+            }
+        }
+    }
+}

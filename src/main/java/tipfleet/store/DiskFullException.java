@@ -1,0 +1,13 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A write found too little room. Nothing stored was lost, and the same call works once there is room. */
+public final class DiskFullException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DiskFullException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+}
