@@ -17,6 +17,8 @@ public record FleetFile(int version, String token, List<Node> nodes) {
     static final String NAME = "fleet.json";
 
     /**
+     * One node.
+     *
      * @param data the absolute path of the folder that has all of the node's state and none of its settings
      * @param command starts the node again, from any folder
      */

@@ -1,7 +1,6 @@
 package tipfleet.ledger;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** The 20 bytes that name an account, as big-endian words. */
 public record Address(long w0, long w1, int w2) implements Comparable<Address> {
@@ -34,7 +33,9 @@ public record Address(long w0, long w1, int w2) implements Comparable<Address> {
 
     @Override
     public int compareTo(Address other) {
-        return w0 != other.w0 ? Long.compareUnsigned(w0, other.w0) : Arrays.compareUnsigned(toBytes(), other.toBytes());
+        int order = Long.compareUnsigned(w0, other.w0);
+        order = order != 0 ? order : Long.compareUnsigned(w1, other.w1);
+        return order != 0 ? order : Integer.compareUnsigned(w2, other.w2);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package tipfleet.ledger;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** 32 bytes, as four big-endian words: the name of a block or transaction, or a content digest. */
 public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Hash> {
@@ -39,7 +38,10 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
 
     @Override
     public int compareTo(Hash other) {
-        return w0 != other.w0 ? Long.compareUnsigned(w0, other.w0) : Arrays.compareUnsigned(toBytes(), other.toBytes());
+        int order = Long.compareUnsigned(w0, other.w0);
+        order = order != 0 ? order : Long.compareUnsigned(w1, other.w1);
+        order = order != 0 ? order : Long.compareUnsigned(w2, other.w2);
+        return order != 0 ? order : Long.compareUnsigned(w3, other.w3);
     }
 
     @Override
