@@ -1,0 +1,41 @@
+package tipfleet.protocol.leader;
+
+import static tipfleet.protocol.Timing.MILLISECOND;
+
+/**
+ * The leader's settings. Nodes may differ in them without harm to safety.
+ *
+ * @param minCopies the tip moves only to a block that this many replicas hold; 1 in a fleet of one
+ * @param forkWindow the deepest fork that is accepted, counted from the highest tip so far
+ * @param maxAhead how far above the tip a block may be registered
+ * @param shortGraceNanos how long the tip waits for the last few, from when all the others hold a block
+ * @param shortShare the share of the fleet (at least one replica) that counts as "the last few"
+ * @param longGraceNanos how long the tip waits for up to half the fleet, from when the other half holds a block
+ */
+public record Policy(
+        int minCopies, int forkWindow, int maxAhead, long shortGraceNanos, double shortShare, long longGraceNanos) {
+    /** The long grace, an election, a new leader's short grace and a handover fit in 3 s: 1.6 + 0.5 + 0.35 + 0.25. */
+    public static final Policy DEFAULT = new Policy(2, 16, 64, 350 * MILLISECOND, 0.02, 1_600 * MILLISECOND);
+
+    private static final int MAX_WINDOW = 256;
+
+    public Policy {
+        require(minCopies >= 1, "the minimum number of copies must be at least 1");
+        require(forkWindow >= 1 && forkWindow <= MAX_WINDOW, "the fork window must be 1 to " + MAX_WINDOW + " blocks");
+        require(maxAhead >= 1 && maxAhead <= MAX_WINDOW, "the limit ahead of the tip must be 1 to " + MAX_WINDOW);
+        require(shortShare >= 0 && shortShare <= 0.5, "the share benched after the short grace must be 0 to 0.5");
+        require(shortGraceNanos > 0 && shortGraceNanos <= longGraceNanos, "the short grace must fit in the long one");
+    }
+
+    /** The default graces with these limits. */
+    public static Policy of(int minCopies, int forkWindow, int maxAhead) {
+        return new Policy(
+                minCopies, forkWindow, maxAhead, DEFAULT.shortGraceNanos, DEFAULT.shortShare, DEFAULT.longGraceNanos);
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

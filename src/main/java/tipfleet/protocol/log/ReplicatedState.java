@@ -1,0 +1,143 @@
+package tipfleet.protocol.log;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.chain.ChainEvent;
+import tipfleet.chain.Verdict;
+import tipfleet.protocol.ReplicaState;
+
+/** A function of the committed commands alone, so it is the same on every coordinator node. One thread owns it. */
+public final class ReplicatedState {
+    /** Beyond this many gone replicas, those that left first are forgotten. */
+    static final int MAX_GONE = 4_096;
+
+    private final Map<String, RosterEntry> roster = new LinkedHashMap<>();
+    private final SequencedSet<String> gone = new LinkedHashSet<>();
+    private final Set<String> drained = new LinkedHashSet<>();
+    private long term;
+    private Chain chain;
+    private @Nullable BlockInfo tooDeepFork;
+
+    /**
+     * The state as a value.
+     *
+     * @param roster the least recently changed first
+     * @param tooDeepFork the last block refused as too deep a fork, if none has been registered since
+     */
+    public record Snapshot(
+            long term,
+            Chain chain,
+            List<RosterEntry> roster,
+            List<String> drained,
+            @Nullable BlockInfo tooDeepFork) {
+        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), null);
+    }
+
+    public ReplicatedState(Snapshot snapshot) {
+        term = snapshot.term();
+        chain = snapshot.chain();
+        tooDeepFork = snapshot.tooDeepFork();
+        drained.addAll(snapshot.drained());
+        snapshot.roster().forEach(this::put);
+    }
+
+    public Snapshot snapshot() {
+        return new Snapshot(term, chain, List.copyOf(roster.values()), List.copyOf(drained), tooDeepFork);
+    }
+
+    public Outcome apply(Command command) {
+        return switch (command) {
+            case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> term = begin.term());
+            case Command.RegisterBlock register -> register(register);
+            case Command.MoveTip move -> isCurrent(move) ? advance(move.move()) : new Outcome.Ignored();
+            case Command.ChangeRoster batch ->
+                applyIf(batch.term() == term, () -> batch.changes().forEach(change -> put(change.entry())));
+            case Command.Drain drain -> applyIf(roster.containsKey(drain.replica()), () -> drain(drain));
+        };
+    }
+
+    /** The newest term that has begun. */
+    public long term() {
+        return term;
+    }
+
+    public Chain chain() {
+        return chain;
+    }
+
+    public Collection<RosterEntry> roster() {
+        return Collections.unmodifiableCollection(roster.values());
+    }
+
+    public @Nullable RosterEntry entry(String replica) {
+        return roster.get(replica);
+    }
+
+    public boolean isDrained(String replica) {
+        return drained.contains(replica);
+    }
+
+    public @Nullable BlockInfo tooDeepFork() {
+        return tooDeepFork;
+    }
+
+    private boolean isCurrent(Command.MoveTip move) {
+        return move.term() == term
+                && move.lastFork() == chain.lastFork()
+                && chain.successors().stream()
+                        .anyMatch(entry -> entry.hash().equals(move.move().block()));
+    }
+
+    private Outcome register(Command.RegisterBlock register) {
+        Verdict verdict = chain.judge(register.block(), register.maxAhead());
+        if (verdict == Verdict.REGISTERED) {
+            tooDeepFork = null;
+            return advance(new ChainEvent.BlockRegistered(register.block()));
+        }
+        if (verdict == Verdict.FORK_TOO_DEEP) {
+            tooDeepFork = register.block();
+        }
+        return new Outcome.NotRegistered(verdict);
+    }
+
+    private Outcome advance(ChainEvent event) {
+        chain = chain.apply(event);
+        return new Outcome.ChainAdvanced(event);
+    }
+
+    private void put(RosterEntry entry) {
+        roster.remove(entry.id());
+        roster.put(entry.id(), entry);
+        gone.remove(entry.id());
+        if (entry.state() == ReplicaState.GONE && gone.add(entry.id()) && gone.size() > MAX_GONE) {
+            String forgotten = gone.removeFirst();
+            roster.remove(forgotten);
+            drained.remove(forgotten);
+        }
+    }
+
+    private void drain(Command.Drain drain) {
+        if (drain.drained()) {
+            drained.add(drain.replica());
+        } else {
+            drained.remove(drain.replica());
+        }
+    }
+
+    private static Outcome applyIf(boolean valid, Runnable change) {
+        if (!valid) {
+            return new Outcome.Ignored();
+        }
+        change.run();
+        return new Outcome.Applied();
+    }
+}

@@ -1,0 +1,24 @@
+package tipfleet.protocol.message;
+
+import java.util.List;
+
+/**
+ * The blocks that a replica holds: verified, fsynced, queryable and kept, with all their ancestors.
+ *
+ * <p>Blocks off the head's branch may be discarded, so a promise to keep a successor lasts only until the next fork.
+ *
+ * @param lastFork that of the chain which these holdings were worked out from
+ * @param newest the order of the newest held block on that chain's head branch, or 0
+ * @param orders the held blocks on any branch that are no older than that chain's tip
+ * @param complete whether it also has every abandoned block that was ever served
+ */
+public record Holdings(long lastFork, long newest, List<Long> orders, boolean complete) {
+    public Holdings {
+        orders = List.copyOf(orders);
+    }
+
+    /** Whether the tip of this order is held. Everyone holds the tip before the first, whose order is 0. */
+    public boolean holdsTip(long tipOrder) {
+        return tipOrder == 0 || orders.contains(tipOrder);
+    }
+}

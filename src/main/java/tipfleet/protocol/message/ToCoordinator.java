@@ -1,0 +1,39 @@
+package tipfleet.protocol.message;
+
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Peer;
+import tipfleet.protocol.ReadMode;
+
+/** From a replica to the coordinator node that it believes to lead. */
+public sealed interface ToCoordinator {
+    /**
+     * A replica's only message: heartbeat, report, acknowledgement and request for a grant in one.
+     *
+     * @param incarnation tells this start of the replica from every other
+     * @param number rises with each renewal of this incarnation
+     * @param sentAt on the replica's clock
+     * @param heardStamp the newest stamp heard in this term, which proves that the replica can hear
+     * @param acknowledged the sequence of the newest grant applied in this term, or 0
+     * @param holdings null while it cannot vouch for its store
+     * @param trouble what keeps it from importing, for the operator
+     * @param hello sent until the leader has answered
+     * @param leaving it has stopped answering for good, and returns its lease
+     */
+    record Renewal(
+            String replica,
+            long incarnation,
+            long term,
+            long number,
+            long sentAt,
+            long heardStamp,
+            long acknowledged,
+            long chainVersion,
+            @Nullable Holdings holdings,
+            @Nullable String trouble,
+            @Nullable Hello hello,
+            boolean leaving)
+            implements ToCoordinator {}
+
+    /** What stays the same for a whole incarnation. */
+    record Hello(Peer peer, ReadMode readMode) {}
+}

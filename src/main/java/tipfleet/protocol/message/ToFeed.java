@@ -1,0 +1,21 @@
+package tipfleet.protocol.message;
+
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.ChainUpdate;
+import tipfleet.chain.Sources;
+import tipfleet.chain.Verdict;
+
+/** From the leader to the feed, in order on one link. The feed heeds the highest term. */
+public sealed interface ToFeed {
+    long term();
+
+    /** Sent on election, and on each new link. */
+    record Leading(long term) implements ToFeed {}
+
+    record ChainChanged(long term, ChainUpdate update) implements ToFeed {}
+
+    /** The committed outcome of a registration. It follows the update that it caused. */
+    record Judged(long term, BlockInfo block, Verdict verdict) implements ToFeed {}
+
+    record AskPeers(long term, Sources sources) implements ToFeed {}
+}

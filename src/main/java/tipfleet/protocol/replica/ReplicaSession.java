@@ -1,0 +1,276 @@
+package tipfleet.protocol.replica;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Chain;
+import tipfleet.chain.ChainUpdate;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Tip;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.replica.Confirmation.Refusal;
+
+/**
+ * One incarnation of a replica, as the leader's counterpart: it renews, reports, acknowledges cuts, and decides when
+ * the tip may be answered from.
+ *
+ * <p>One thread calls every method, with a {@code now} that was read after the event happened, and then arranges a
+ * {@link #tick} at {@link #nextDeadlineNanos}. Requests wait on that timer during a handover, so it should be exact.
+ */
+public final class ReplicaSession {
+    /** With no grant for this long, reads are refused at once. An election and a renewal interval are shorter. */
+    private static final long CUT_OFF_AFTER = Timing.LEASE;
+
+    /**
+     * With no grant for this long, a lower term is listened to, in case the coordinators were restored from a backup.
+     * That is safe: every lease of a term that was really deposed has ended by then.
+     */
+    private static final long FORGET_TERM_AFTER = 3 * Timing.LEASE;
+
+    private final ToCoordinator.Hello hello;
+    private final long incarnation;
+    private final SessionEffects effects;
+    private final Lease lease = new Lease();
+    private final WaitingReads waiting = new WaitingReads();
+
+    private @Nullable LeaderContact leader;
+    private long leaderSeenAt = Timing.LONG_AGO;
+    private long grantedAt = Timing.LONG_AGO;
+    private long sent;
+    private long answered;
+    private long nextRenewalAt = Timing.NEVER;
+    private long deadline = Timing.NEVER;
+
+    private Chain chain = Chain.EMPTY;
+    private long tipOrder;
+    private long highestEpoch;
+    private ReplicaState state = ReplicaState.CATCHING_UP;
+    private @Nullable Holdings holdings;
+    private @Nullable String trouble;
+    private boolean nameInUse;
+    private boolean leaving;
+
+    private @Nullable ReadPermit shownPermit;
+    private @Nullable Refusal shownRefusal = Refusal.CUT_OFF;
+    private ReplicaState shownState = state;
+
+    /**
+     * Starts out cut off, with no permit and no holdings.
+     *
+     * @param incarnation a random number
+     * @param highestEpoch the last one given to {@link SessionEffects#epochReached}, or 0. A chain with a lower epoch
+     *     is neither served nor passed on, so an operator who means to go back must pass 0
+     */
+    public ReplicaSession(Peer self, long incarnation, ReadMode readMode, long highestEpoch, SessionEffects effects) {
+        this.hello = new ToCoordinator.Hello(self, readMode);
+        this.incarnation = incarnation;
+        this.highestEpoch = highestEpoch;
+        this.effects = effects;
+    }
+
+    /** Takes a message from any coordinator node; {@code link} leads back to that node. */
+    public void receive(Outbox<ToCoordinator> link, ToReplica message, long now) {
+        if (message instanceof ToReplica.Announce && outranksLeader(message.term(), now)) {
+            leader = new LeaderContact(message.term(), link, sent + 1);
+            leaderSeenAt = now;
+        }
+        if (leader != null && leader.term() == message.term()) {
+            switch (message) {
+                case ToReplica.Announce announce -> {
+                    leader.announced(announce, link, now);
+                    nextRenewalAt = now;
+                }
+                case ToReplica.Grant grant -> granted(leader, grant, now);
+                case ToReplica.NameInUse _ -> nameInUse = true;
+                case ToReplica.PullFrom pull -> effects.sourcesChanged(pull.sources());
+            }
+        }
+        tick(now);
+    }
+
+    /** Reports {@link ImportPlan#holdings}, or null when the store cannot be vouched for. */
+    public void holdingsChanged(@Nullable Holdings held, long now) {
+        if (!Objects.equals(held, holdings)) {
+            boolean news = held == null
+                    || holdings == null
+                    || held.lastFork() != holdings.lastFork()
+                    || held.newest() != holdings.newest()
+                    || held.complete() != holdings.complete()
+                    || held.holdsTip(tipOrder) != holdings.holdsTip(tipOrder);
+            holdings = held;
+            nextRenewalAt = news ? now : nextRenewalAt;
+        }
+        tick(now);
+    }
+
+    /** Tells the operator, through the fleet's status, what keeps this replica from importing. */
+    public void troubleChanged(@Nullable String description) {
+        trouble = description;
+    }
+
+    /** Decides, once and within a bounded time, for requests that arrived before {@code now} was read. */
+    public void confirm(Consumer<Confirmation> callback, long now) {
+        waiting.add(callback, sent + 1, now);
+        tick(now);
+    }
+
+    /** Stops answering for good, and returns the lease. Requests that were already admitted may finish. */
+    public void leave(long now) {
+        leaving = true;
+        nextRenewalAt = now;
+        tick(now);
+    }
+
+    public long nextDeadlineNanos() {
+        return deadline;
+    }
+
+    public void tick(long now) {
+        Refusal refusal = refusal(now);
+        // A lease outlives a brief removal for silence, but nothing else.
+        if (refusal != null && (refusal != Refusal.CATCHING_UP || !holdsTip())) {
+            lease.shorten(now, now);
+        }
+        lease.advance(now);
+        ReadPermit permit = lease.current();
+        show(permit, refusal);
+
+        if (permit != null && permit.covers(now)) {
+            waiting.decideAll(new Confirmation.Confirmed(permit.tip()));
+        } else if (refusal != null) {
+            waiting.decideAll(refusal);
+        }
+        waiting.advance(now);
+
+        // One renewal is in flight for waiting reads at a time, and those that arrive meanwhile share the next.
+        boolean readsAsk = permit == null && answered == sent && waiting.needRenewalAfter(sent);
+        if (leader != null && (now >= nextRenewalAt || readsAsk)) {
+            renew(leader, now);
+        }
+        deadline = Math.min(lease.nextChange(now), waiting.nextDeadline());
+        deadline = Math.min(deadline, leader == null ? Timing.NEVER : nextRenewalAt);
+        deadline = Math.min(deadline, isCutOff(now) ? Timing.NEVER : grantedAt + CUT_OFF_AFTER);
+    }
+
+    private boolean outranksLeader(long term, long now) {
+        return leader == null
+                || term > leader.term()
+                || (term < leader.term() && now - leaderSeenAt > FORGET_TERM_AFTER);
+    }
+
+    private void granted(LeaderContact from, ToReplica.Grant grant, long now) {
+        if (!from.accept(grant, now)) {
+            return;
+        }
+        grantedAt = now;
+        leaderSeenAt = now;
+        answered = grant.renewal().number();
+        nameInUse = false;
+        if (leaving && grant.state() == ReplicaState.GONE && state != ReplicaState.GONE) {
+            effects.left();
+        }
+        state = grant.state() == ReplicaState.GONE && !leaving ? ReplicaState.CATCHING_UP : grant.state();
+        if (grant.update() != null) {
+            update(grant.update());
+        }
+        boolean inStep = chain.version() == grant.chainVersion();
+        if (grant.cut() || (!inStep && answered == sent)) {
+            nextRenewalAt = now;
+        }
+
+        Tip tip = chain.tip();
+        long until = from.clock().earliest(grant.until());
+        if (tip != null && tip.epoch() == grant.epoch() && refusal(now) == null) {
+            long notBefore = grant.notBefore() <= grant.stamp()
+                    ? Timing.LONG_AGO
+                    : from.clock().latest(grant.notBefore());
+            waiting.confirm(answered, tip, notBefore);
+            if (hello.readMode() == ReadMode.LEASE) {
+                lease.replace(new ReadPermit(tip, notBefore, until), now);
+            }
+        } else {
+            lease.shorten(until, now);
+        }
+    }
+
+    private void update(ChainUpdate update) {
+        Chain updated = update.applyTo(chain);
+        if (updated.equals(chain)) {
+            return;
+        }
+        chain = updated;
+        tipOrder = chain.tipOrder();
+        if (chain.epoch() > highestEpoch) {
+            highestEpoch = chain.epoch();
+            effects.epochReached(highestEpoch);
+        }
+        // A plan made from a chain that went back would discard served blocks.
+        if (!regressed()) {
+            effects.chainChanged(chain);
+        }
+    }
+
+    private void renew(LeaderContact to, long now) {
+        nextRenewalAt = now + Timing.RENEWAL_INTERVAL;
+        boolean distrust = regressed() && to.lastGrant() > 0;
+        to.link()
+                .send(new ToCoordinator.Renewal(
+                        hello.peer().id(),
+                        incarnation,
+                        to.term(),
+                        ++sent,
+                        now,
+                        to.heardStamp(),
+                        to.lastGrant(),
+                        chain.version(),
+                        distrust ? null : holdings,
+                        distrust ? "it has seen epoch " + highestEpoch + ", which this coordinator lacks" : trouble,
+                        to.introduced() ? null : hello,
+                        leaving));
+    }
+
+    private @Nullable Refusal refusal(long now) {
+        if (leaving) {
+            return Refusal.LEAVING;
+        } else if (isCutOff(now)) {
+            return nameInUse ? Refusal.NAME_IN_USE : Refusal.CUT_OFF;
+        } else if (regressed()) {
+            return Refusal.EPOCH_REGRESSED;
+        } else if (chain.tip() == null) {
+            return Refusal.NO_TIP;
+        } else if (state == ReplicaState.BENCHED) {
+            return Refusal.BENCHED;
+        }
+        return state == ReplicaState.SERVING && holdsTip() ? null : Refusal.CATCHING_UP;
+    }
+
+    private boolean isCutOff(long now) {
+        return now - grantedAt >= CUT_OFF_AFTER;
+    }
+
+    private boolean regressed() {
+        return chain.epoch() < highestEpoch;
+    }
+
+    private boolean holdsTip() {
+        return holdings != null && holdings.holdsTip(tipOrder);
+    }
+
+    private void show(@Nullable ReadPermit permit, @Nullable Refusal refusal) {
+        if (!Objects.equals(permit, shownPermit)) {
+            shownPermit = permit;
+            effects.permitChanged(permit);
+        }
+        if (refusal != shownRefusal || state != shownState) {
+            shownRefusal = refusal;
+            shownState = state;
+            effects.standingChanged(state, refusal);
+        }
+    }
+}
