@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Endpoint;
+import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Hash;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -46,12 +47,9 @@ public final class Mappers {
     public static final ObjectMapper CBOR = configure(
             CBORMapper.builder(),
             new SimpleModule()
-                    .addSerializer(Hash.class, new ValueSerializer<Hash>() {
-                        @Override
-                        public void serialize(Hash hash, JsonGenerator out, SerializationContext context) {
-                            out.writeBinary(hash.toBytes());
-                        }
-                    })
+                    .addSerializer(Bytes.class, writing(Bytes::array))
+                    .addDeserializer(Bytes.class, reading(in -> Bytes.wrap(in.getBinaryValue())))
+                    .addSerializer(Hash.class, writing(Hash::toBytes))
                     .addDeserializer(Hash.class, reading(in -> Hash.of(in.getBinaryValue()))));
 
     private Mappers() {}
@@ -71,6 +69,15 @@ public final class Mappers {
                 .annotationIntrospector(new SealedInterfaces())
                 .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
                 .build();
+    }
+
+    private static <T> ValueSerializer<T> writing(Function<T, byte[]> toBytes) {
+        return new ValueSerializer<>() {
+            @Override
+            public void serialize(T value, JsonGenerator out, SerializationContext context) {
+                out.writeBinary(toBytes.apply(value));
+            }
+        };
     }
 
     private static <T> ValueDeserializer<T> reading(Function<JsonParser, T> read) {
