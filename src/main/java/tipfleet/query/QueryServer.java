@@ -1,38 +1,70 @@
 package tipfleet.query;
 
-import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.StreamSupport;
 import tipfleet.chain.Endpoint;
+import tipfleet.net.Transport;
+import tipfleet.node.SetupException;
 import tipfleet.store.Snapshot;
 
-/** A replica's query port. */
+/**
+ * A replica's query port.
+ *
+ * <p>A request goes from the socket through {@link RequestDecoder} and {@link Router} into its {@link Connection}'s
+ * queue. It is admitted by the {@link TipGate}, at once under a lease or in a {@link Dispatcher}'s batch, answered by
+ * {@link Queries} and written by {@link Responses}, all on one event loop.
+ */
 public final class QueryServer implements AutoCloseable {
+    /** Longer than the gate takes to decide, so only clients that do not read are cut off by a stop. */
+    private static final Duration STOP_GRACE = Duration.ofSeconds(3);
+
+    /** One read of tiny pipelined requests becomes at most some 900 queued ones. */
+    private static final int READ_BYTES = 16 << 10;
+
+    private final Service service;
+    private final Map<EventExecutor, Dispatcher> dispatchers = new LinkedHashMap<>();
     private final Channel listener;
 
-    private QueryServer(Channel listener) {
-        this.listener = listener;
+    private QueryServer(Endpoint endpoint, Service service, EventLoopGroup loops) {
+        this.service = service;
+        List<EventExecutor> executors =
+                StreamSupport.stream(loops.spliterator(), false).toList();
+        for (EventExecutor loop : executors) {
+            long share = service.limits.bufferedBytes() / executors.size();
+            dispatchers.put(loop, new Dispatcher(service, (EventLoop) loop, share));
+        }
+        try {
+            listener = Transport.bind(loops, new InetSocketAddress(endpoint.host(), endpoint.port()), this::accept);
+        } catch (SetupException e) {
+            stopDispatchers();
+            throw e;
+        }
     }
 
     /** Event loops for one or many servers. Reads may block them, so nothing urgent may share them. */
     public static EventLoopGroup newEventLoops(int threads) {
-        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("query"), NioIoHandler.newFactory());
+        return Transport.eventLoops("query", threads);
     }
 
     /**
      * Listens on the endpoint.
      *
-     * @param loops from {@link #newEventLoops}; the caller shuts them down after closing the server
-     * @throws IOException if the port cannot be bound
+     * @param loops from {@link #newEventLoops}; the caller stops them after closing the server
+     * @throws SetupException if the port cannot be bound
      */
     public static QueryServer start(
             Endpoint endpoint,
@@ -40,24 +72,8 @@ public final class QueryServer implements AutoCloseable {
             TipGate gate,
             RpcHandler rpc,
             PrometheusRegistry registry,
-            EventLoopGroup loops)
-            throws IOException {
-        var bound = new ServerBootstrap()
-                .group(loops)
-                .channel(NioServerSocketChannel.class)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        channel.close();
-                    }
-                })
-                .bind(endpoint.host(), endpoint.port())
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on " + endpoint + ": " + bound.cause().getMessage(), bound.cause());
-        }
-        return new QueryServer(bound.channel());
+            EventLoopGroup loops) {
+        return new QueryServer(endpoint, new Service(limits, gate, rpc, registry), loops);
     }
 
     /** The port in use, which matters when the endpoint asked for any. */
@@ -66,17 +82,43 @@ public final class QueryServer implements AutoCloseable {
     }
 
     /** Tells the tip stream that the gate may admit a new tip. Never blocks; any thread may call it. */
-    public void tipChanged() {}
+    public void tipChanged() {
+        dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher::wakeStreams));
+    }
 
-    /** Runs the query path over a pinned snapshot until it is compiled, or for {@code budget}. No client sees it. */
-    public static void warmUp(Snapshot snapshot, Duration budget) {}
+    /** Runs the query path over a pinned snapshot for {@code budget}, so that it is compiled. No client sees it. */
+    public static void warmUp(Snapshot snapshot, Duration budget) {
+        WarmUp.run(snapshot, budget);
+    }
 
-    /** Fails the readiness check from now on, and asks clients to go elsewhere, but still answers queries. */
-    public void drain() {}
+    /** Fails the readiness check from now on, so that balancers move away, but still answers queries. */
+    public void drain() {
+        service.draining = true;
+    }
 
     /** Drains, stops listening, finishes the requests that have arrived, and closes every connection. */
     @Override
     public void close() {
+        drain();
+        stopListening();
+        stopDispatchers();
+    }
+
+    /** Takes no more connections, and keeps those that are open. */
+    void stopListening() {
         listener.close().awaitUninterruptibly();
+    }
+
+    private void accept(Channel channel) {
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 2048, READ_BYTES));
+        Objects.requireNonNull(dispatchers.get(channel.eventLoop())).accept((DuplexChannel) channel);
+    }
+
+    private void stopDispatchers() {
+        dispatchers.values().stream()
+                .map(dispatcher -> dispatcher.stop(STOP_GRACE.toNanos()))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 }

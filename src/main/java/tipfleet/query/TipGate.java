@@ -21,7 +21,7 @@ public interface TipGate {
     /** Whether a query would be answered now. */
     boolean ready();
 
-    /** A read met damaged data, and its request was refused. Called on an event loop, so it must not block. */
+    /** A read met damaged data, and its request was refused. It must not block. */
     void damaged(DamagedDataException cause);
 
     /** The gate's decision. */

@@ -1,0 +1,5 @@
+package tipfleet.query;
+
+/** The status and body that one query gets at one tip. */
+@SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
+record Answer(Status status, byte[] body) {}

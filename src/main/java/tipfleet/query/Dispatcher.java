@@ -1,0 +1,157 @@
+package tipfleet.query;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.DuplexChannel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import tipfleet.query.TipGate.Admission;
+import tipfleet.query.TipGate.Admitted;
+
+/** One server's share of one event loop: its connections, their turns at the gate, and their memory. */
+final class Dispatcher {
+    /** How often streams are confirmed and clients' timeouts checked, unless a timeout is shorter still. */
+    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    final Service service;
+    final Responder responder;
+
+    private final EventLoop loop;
+    private final long maxHeldBytes;
+    private final Future<?> timer;
+    private final Set<Connection> connections = new LinkedHashSet<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private List<Connection> unasked = new ArrayList<>();
+    private long heldBytes;
+    private boolean stopping;
+
+    Dispatcher(Service service, EventLoop loop, long maxHeldBytes) {
+        this.service = service;
+        this.responder = new Responder(service);
+        this.loop = loop;
+        this.maxHeldBytes = maxHeldBytes;
+        long tickNanos = Math.min(TICK_NANOS, service.limits.stallTimeout().toNanos() / 2);
+        this.timer = loop.scheduleWithFixedDelay(this::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Connections a little over the limit are told so; beyond that there is no room even to tell them. */
+    void accept(DuplexChannel channel) {
+        int limit = service.limits.connections();
+        int open = service.connections.incrementAndGet();
+        if (stopping || open > limit + limit / 10 + 1) {
+            service.connections.decrementAndGet();
+            service.metrics.dropped(stopping ? "stopping" : "too_many_connections");
+            channel.close();
+            return;
+        }
+        RequestDecoder decoder = new RequestDecoder(service.limits.bodyBytes());
+        Connection connection = new Connection(channel, decoder, this, open > limit);
+        connections.add(connection);
+        channel.pipeline().addLast(decoder, connection);
+    }
+
+    void closed(Connection connection) {
+        connections.remove(connection);
+        service.connections.decrementAndGet();
+        if (stopping && connections.isEmpty()) {
+            stopped.complete(null);
+        }
+    }
+
+    /** Puts the connection in the next batch, which goes to the gate once this round of reading is over. */
+    void awaitGate(Connection connection) {
+        if (unasked.isEmpty()) {
+            loop.execute(this::askGate);
+        }
+        unasked.add(connection);
+    }
+
+    /** A decision holds only for requests that arrived before it was asked for (P2), so they are counted here. */
+    private void askGate() {
+        List<Connection> batch = unasked;
+        unasked = new ArrayList<>();
+        int[] counts = batch.stream().mapToInt(Connection::queued).toArray();
+        service.gate.admit(admission -> {
+            if (!execute(() -> apply(admission, batch, counts))) {
+                release(admission);
+            }
+        });
+    }
+
+    private static void apply(Admission admission, List<Connection> batch, int[] counts) {
+        try {
+            for (int i = 0; i < counts.length; i++) {
+                batch.get(i).decided(admission, counts[i]);
+            }
+        } finally {
+            release(admission);
+        }
+    }
+
+    private static void release(Admission admission) {
+        if (admission instanceof Admitted admitted) {
+            admitted.close();
+        }
+    }
+
+    /**
+     * Counts memory that a connection keeps between turns. Over the limit, those that hold most are dropped, so the
+     * clients that cause the shortage pay for it. The largest is not counted, or a huge answer could never be had.
+     */
+    void hold(int changeBytes) {
+        heldBytes += changeBytes;
+        while (changeBytes > 0 && heldBytes > maxHeldBytes) {
+            Connection largest = Collections.max(connections, Comparator.comparingInt(Connection::heldBytes));
+            if (heldBytes - largest.heldBytes() <= maxHeldBytes) {
+                return;
+            }
+            largest.drop("memory");
+        }
+    }
+
+    /** Runs the task on the loop, unless the loop has shut down. Any thread may call it. */
+    boolean execute(Runnable task) {
+        try {
+            loop.execute(task);
+            return true;
+        } catch (RejectedExecutionException e) {
+            return false;
+        }
+    }
+
+    void wakeStreams() {
+        List.copyOf(connections).forEach(Connection::wake);
+    }
+
+    private void tick() {
+        long nowNanos = System.nanoTime();
+        List.copyOf(connections).forEach(connection -> connection.checkPatience(nowNanos, service.limits));
+        wakeStreams();
+    }
+
+    boolean isStopping() {
+        return stopping;
+    }
+
+    /** Ends each connection after its last answer, or at the deadline. Any thread may call it. */
+    CompletableFuture<Void> stop(long graceNanos) {
+        timer.cancel(false);
+        boolean running = execute(() -> {
+            stopping = true;
+            List.copyOf(connections).forEach(Connection::finish);
+            if (connections.isEmpty()) {
+                stopped.complete(null);
+            }
+            Runnable dropAll = () -> List.copyOf(connections).forEach(connection -> connection.drop("stopping"));
+            loop.schedule(dropAll, graceNanos, TimeUnit.NANOSECONDS);
+        });
+        return running ? stopped : CompletableFuture.completedFuture(null);
+    }
+}

@@ -1,0 +1,73 @@
+package tipfleet.query;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.ledger.BlockHeader;
+import tipfleet.query.TipGate.Admitted;
+import tipfleet.query.TipGate.Refused;
+import tipfleet.store.Snapshot;
+
+/**
+ * One client's server-sent stream of tips and forks.
+ *
+ * <p>Each event is admitted like a query, so a query that starts after it is never older, on any replica (P2). A
+ * client that reads slowly skips tips instead of queueing them, but is always told when one that it saw was abandoned.
+ */
+final class Subscription {
+    /** The last tip sent and its ancestors down to the final height, newest first. */
+    private List<BlockName> seen;
+
+    private boolean announced;
+
+    /** A client that reconnects names the last event that it got, perhaps from another replica. */
+    Subscription(@Nullable String lastEventId) {
+        BlockName last = lastEventId == null ? null : BlockName.parse(lastEventId);
+        seen = last == null ? List.of() : List.of(last);
+    }
+
+    /** Writes the events that bring the client to this tip, or a comment that says it is still the tip. */
+    void advance(ByteBuf out, Admitted admitted) {
+        Snapshot snapshot = admitted.snapshot();
+        BlockHeader tip = snapshot.header();
+        BlockName name = BlockName.of(tip);
+        if (announced && seen.getFirst().equals(name)) {
+            out.writeCharSequence(": confirmed\n\n", US_ASCII);
+            return;
+        }
+        if (!seen.isEmpty() && !seen.getFirst().isOnChain(snapshot)) {
+            BlockName ancestor = seen.stream()
+                    .filter(block -> block.isOnChain(snapshot))
+                    .findFirst()
+                    .orElse(null);
+            event(out, "event: fork", Bodies.fork(tip, seen.getFirst(), ancestor));
+        }
+        event(out, "event: tip\nid: " + name, Bodies.header(tip, tip));
+        seen = unsettled(admitted);
+        announced = true;
+    }
+
+    /** The last event: silence must not pass for a quiet ledger (P3). */
+    static void end(ByteBuf out, Refused refused) {
+        event(out, "retry: 1000\nevent: unavailable", Bodies.refusal(refused));
+    }
+
+    private static List<BlockName> unsettled(Admitted admitted) {
+        List<BlockName> names = new ArrayList<>();
+        BlockHeader block = admitted.snapshot().header();
+        while (block != null) {
+            names.add(BlockName.of(block));
+            boolean last = block.height() <= Math.max(0, admitted.tip().finalHeight());
+            block = last ? null : admitted.snapshot().block(block.height() - 1);
+        }
+        return names;
+    }
+
+    private static void event(ByteBuf out, String fields, byte[] json) {
+        out.writeCharSequence(fields + "\ndata: ", US_ASCII);
+        out.writeBytes(json).writeByte('\n').writeByte('\n');
+    }
+}

@@ -1,0 +1,80 @@
+package tipfleet.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+import static tipfleet.query.Sample.A7;
+import static tipfleet.query.Sample.A8;
+import static tipfleet.query.Sample.A9;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.awaitility.core.ConditionFactory;
+import tipfleet.chain.Endpoint;
+import tipfleet.net.Transport;
+import tipfleet.node.Metrics;
+import tipfleet.rpc.JsonRpc;
+
+/** A real query server on a free port, at tip A9 of the {@link Sample}. Closing it checks that no pin leaked. */
+final class TestServer implements AutoCloseable {
+    /** The defaults, except that a busy test machine is never taken for an overloaded one. */
+    static final QueryLimits PATIENT = limits(QueryLimits.DEFAULT.connections(), 64 << 20, Duration.ofSeconds(60));
+
+    final ManualGate gate = new ManualGate();
+    final ListSnapshot snapshot = gate.moveTo(A7, A8, A9);
+    final QueryServer server;
+
+    private final EventLoopGroup loops = Transport.eventLoops("test-query", 1);
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final List<Wire> wires = new ArrayList<>();
+
+    TestServer() {
+        this(PATIENT, new JsonRpc());
+    }
+
+    TestServer(QueryLimits limits, RpcHandler rpc) {
+        server = QueryServer.start(new Endpoint("127.0.0.1", 0), limits, gate, rpc, registry, loops);
+    }
+
+    static QueryLimits limits(int connections, long bufferedBytes, Duration timeouts) {
+        return new QueryLimits(
+                connections,
+                QueryLimits.DEFAULT.bodyBytes(),
+                bufferedBytes,
+                timeouts,
+                timeouts,
+                Duration.ofSeconds(60));
+    }
+
+    static ConditionFactory eventually() {
+        return await().pollInterval(Duration.ofMillis(5)).atMost(Duration.ofSeconds(30));
+    }
+
+    Wire connect() throws IOException {
+        wires.add(new Wire(server.port()));
+        return wires.getLast();
+    }
+
+    Wire.Response get(String target, String... headers) throws IOException {
+        try (Wire wire = new Wire(server.port())) {
+            return wire.get(target, headers);
+        }
+    }
+
+    String metrics() {
+        return new String(Metrics.text(registry), UTF_8);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Wire wire : wires) {
+            wire.close();
+        }
+        server.close();
+        eventually().until(gate::pins, pins -> pins == 0);
+        Transport.stop(loops);
+    }
+}
