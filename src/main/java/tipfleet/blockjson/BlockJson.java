@@ -42,8 +42,8 @@ public final class BlockJson {
     private BlockJson() {}
 
     /**
-     * Reads a block that fills the stream. Unknown members are ignored; a repeated member, transaction or account is
-     * refused.
+     * Reads a block that fills the stream. Unknown members are ignored, and a repeated member is refused. Rules
+     * that hold for every form of a block, such as distinct transactions, are checked when it is encoded.
      *
      * @throws MalformedBlockException if the text is at fault; any other exception is the stream's own
      */

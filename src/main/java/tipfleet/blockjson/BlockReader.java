@@ -1,10 +1,7 @@
 package tipfleet.blockjson;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ledger.Account;
@@ -58,13 +55,13 @@ final class BlockReader {
                 case "hash" -> hash = hash();
                 case "parent" -> parent = hash();
                 case "time" -> time = wholeNumber();
-                case "transactions" -> transactions = distinct(this::transaction, "hash", Transaction::hash);
-                case "accounts" -> accounts = distinct(this::account, "address", Account::address);
+                case "transactions" -> transactions = list(this::transaction);
+                case "accounts" -> accounts = list(this::account);
                 case "ethereum" -> ethereum = ethereum();
                 default -> json.skipChildren();
             }
         }
-        Block block = new Block(
+        return new Block(
                 required(height, "height"),
                 required(hash, "hash"),
                 required(parent, "parent"),
@@ -72,10 +69,6 @@ final class BlockReader {
                 required(transactions, "transactions"),
                 required(accounts, "accounts"),
                 ethereum);
-        if (block.hash().equals(block.parent())) {
-            throw new BadField("parent", "a block cannot be its own parent");
-        }
-        return block;
     }
 
     private Transaction transaction() {
@@ -135,18 +128,13 @@ final class BlockReader {
         return new Account(required(address, "address"), required(balance, "balance"), required(nonce, "nonce"));
     }
 
-    private <T> List<T> distinct(Supplier<T> item, String keyName, Function<T, ?> key) {
+    private <T> List<T> list(Supplier<T> item) {
         if (!json.hasToken(JsonToken.START_ARRAY)) {
             throw new IllegalArgumentException("expected a JSON array");
         }
         List<T> items = new ArrayList<>();
-        Set<Object> keys = new HashSet<>();
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            T next = item.get();
-            if (!keys.add(key.apply(next))) {
-                throw new BadField(keyName, key.apply(next) + " is listed twice in the block");
-            }
-            items.add(next);
+            items.add(item.get());
         }
         return items;
     }

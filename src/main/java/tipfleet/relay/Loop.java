@@ -1,0 +1,68 @@
+package tipfleet.relay;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.node.Lifecycle;
+
+/** The one thread that owns a relay's state, and the way to do slow disk work away from it. */
+final class Loop {
+    private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
+
+    interface DiskWork<T> {
+        T run() throws IOException;
+    }
+
+    private final EventLoop eventLoop;
+
+    Loop(EventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    void execute(Runnable task) {
+        try {
+            eventLoop.execute(Lifecycle.orCrash(task));
+        } catch (RejectedExecutionException e) {
+            LOG.debug("the node is stopping, so a relay task was dropped", e);
+        }
+    }
+
+    Future<?> after(long delayNanos, Runnable task) {
+        return eventLoop.schedule(Lifecycle.orCrash(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Runs the work on a thread of its own, and then one of the callbacks on the loop. */
+    <T> void offload(DiskWork<T> work, Consumer<T> done, Consumer<IOException> failed) {
+        Thread.startVirtualThread(() -> {
+            try {
+                T result = work.run();
+                execute(() -> done.accept(result));
+            } catch (IOException e) {
+                execute(() -> failed.accept(e));
+            }
+        });
+    }
+
+    /** A trigger that runs the task once after the present batch of reads, however often it is pulled meanwhile. */
+    Runnable coalesced(Runnable task) {
+        return new Runnable() {
+            private boolean due;
+
+            @Override
+            public void run() {
+                if (!due) {
+                    due = true;
+                    execute(() -> {
+                        due = false;
+                        task.run();
+                    });
+                }
+            }
+        };
+    }
+}

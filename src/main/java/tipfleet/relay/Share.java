@@ -1,0 +1,23 @@
+package tipfleet.relay;
+
+import tipfleet.blockfile.ChunkDigests;
+import tipfleet.ledger.Hash;
+
+/** A block file, whole or still arriving, that this node offers to its sinks. It owns one reference to the file. */
+final class Share {
+    final Hash block;
+    final Hash digest;
+    final ChunkDigests manifest;
+    final ChunkFile file;
+    final Offers<Connection> offers = new Offers<>();
+
+    /** Whether it stays open while no sink wants it. */
+    boolean pinned;
+
+    Share(Hash block, ChunkDigests manifest, ChunkFile file) {
+        this.block = block;
+        this.digest = manifest.root();
+        this.manifest = manifest;
+        this.file = file;
+    }
+}
