@@ -219,7 +219,7 @@ final class ChunkScheduler<S, B> {
         }
 
         void setOffer(S source, int chunk, boolean open) {
-            BitSet own = offers.computeIfAbsent(source, unused -> new BitSet());
+            BitSet own = offers.computeIfAbsent(source, _ -> new BitSet());
             if (own.get(chunk) != open) {
                 own.set(chunk, open);
                 offerCount[chunk] += open ? 1 : -1;

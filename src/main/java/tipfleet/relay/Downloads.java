@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.blockfile.ChunkDigests;
 import tipfleet.chain.Endpoint;
+import tipfleet.chain.Sources;
 import tipfleet.ledger.Hash;
 import tipfleet.net.Dialer;
 

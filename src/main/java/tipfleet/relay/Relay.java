@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import tipfleet.blockfile.ChunkDigests;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Endpoint;
+import tipfleet.chain.Sources;
 import tipfleet.net.Listener;
 import tipfleet.net.Network;
 

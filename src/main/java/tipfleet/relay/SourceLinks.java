@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Endpoint;
 import tipfleet.chain.Peer;
+import tipfleet.chain.Sources;
 import tipfleet.net.Dialer;
 
 /** Keeps a connection to each of this node's sources. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import tipfleet.chain.Peer;
+import tipfleet.chain.Sources;
 
 /**
  * Decides who pulls from whom. A pure function of the live peers, so every leader gives the same answer.
@@ -79,7 +80,7 @@ public final class Topology {
         List<Peer> candidates = ring.stream().filter(eligible).toList();
         int passed = 0;
         for (Peer replica : ring) {
-            List<Peer> own = chosen.computeIfAbsent(replica.id(), id -> new ArrayList<>());
+            List<Peer> own = chosen.computeIfAbsent(replica.id(), _ -> new ArrayList<>());
             for (int back = 1; back <= candidates.size(); back++) {
                 Peer candidate = candidates.get(Math.floorMod(passed - back, candidates.size()));
                 if (!candidate.equals(replica) && !own.contains(candidate)) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tipfleet.chain.Endpoint;
 import tipfleet.chain.Peer;
+import tipfleet.chain.Sources;
 
 /** The product's topology, scheduler and offers, on a simulated network. */
 final class SimulatedMesh {

@@ -83,7 +83,7 @@ final class SimulatedNetwork {
 
     /** Bytes that queue at the sender's uplink, on the connection and at the receiver's downlink. */
     void send(int from, int to, int bytes, Runnable arrival) {
-        Connection connection = connections.computeIfAbsent(from * 1_000_003L + to, key -> new Connection());
+        Connection connection = connections.computeIfAbsent(from * 1_000_003L + to, _ -> new Connection());
         sentBytes[from] += bytes;
         long onLink = Math.max(nowNanos, connection.sentNanos) + nanos(bytes, Math.min(linkMbps[from], linkMbps[to]));
         uplinkFreeNanos[from] = Math.max(nowNanos, uplinkFreeNanos[from]) + nanos(bytes, totalMbps[from]);

@@ -53,7 +53,7 @@ final class SpreadSimulation {
         random = new SplittableRandom(seed);
         network = new SimulatedNetwork(scenario.replicas + 1, scenario.extraRoundTripMillis * MILLIS, random);
         held = IntStream.rangeClosed(0, scenario.replicas)
-                .mapToObj(node -> new BitSet())
+                .mapToObj(_ -> new BitSet())
                 .toArray(BitSet[]::new);
         held[FEED].set(0, scenario.blocks * CHUNKS);
         doneNanos = new long[scenario.replicas + 1];
