@@ -1,0 +1,147 @@
+package tipfleet.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tipfleet.record.Fault;
+import tipfleet.record.FaultKind;
+import tipfleet.record.FaultLog;
+import tipfleet.record.NodeRole;
+
+/**
+ * What the faults mean for the fleet at each moment. Every doubt favours the fleet: a replica counts as cut off only
+ * while it certainly was, and a node counts as impaired whenever it may have been.
+ */
+final class Conditions {
+    /** A fault is logged once it has taken effect, so its first effects come a little earlier. */
+    private static final long ONSET = 500 * Times.MILLISECOND;
+
+    private static final int DURABLE_COPIES = 2;
+
+    /** A time in which a node may not have been doing its part. */
+    record Impairment(String node, FaultKind kind, Period period) {}
+
+    private final FaultLog log;
+    private final List<Impairment> impairments = new ArrayList<>();
+    private final TreeSet<Long> turningPoints = new TreeSet<>();
+
+    Conditions(Run run) {
+        log = run.log();
+        for (Fault fault : log.faults()) {
+            turningPoints.add(fault.startMicros());
+            for (String node : fault.nodes()) {
+                long end = fault.endMicros(node);
+                long back = Math.min(backAt(run, fault, node), end + returnLimit(fault.kind()));
+                Period period = new Period(fault.startMicros() - ONSET - run.clockSlack(), back + run.clockSlack());
+                turningPoints.addAll(List.of(end, period.start(), period.end()));
+                if (fault.kind() != FaultKind.CLOCK_STEP) {
+                    impairments.add(new Impairment(node, fault.kind(), period));
+                }
+            }
+        }
+    }
+
+    static long returnLimit(FaultKind kind) {
+        return kind.losesData() ? Limits.REBUILD : Limits.RETURN;
+    }
+
+    /** When a healed node was seen to take part again, or {@link Fault#NEVER}. */
+    static long backAt(Run run, Fault fault, String node) {
+        return NodeRole.of(node) == NodeRole.REPLICA
+                ? run.firstAnswer(node, fault.endMicros(node))
+                : fault.readyMicros().getOrDefault(node, Fault.NEVER);
+    }
+
+    Stream<Impairment> impairmentsOf(String node) {
+        return impairments.stream().filter(impairment -> impairment.node().equals(node));
+    }
+
+    /** When the replica certainly could reach no quorum of the coordinator. */
+    List<Period> cutOff(String replica) {
+        return when(moment -> {
+            int named = 0;
+            int reachable = 0;
+            for (String coordinator : faultyCoordinators(moment)) {
+                named++;
+                if (!halted(coordinator, moment) && !separated(replica, coordinator, moment)) {
+                    reachable++;
+                }
+            }
+            // Coordinator nodes that no present fault names are on the far side of every partition.
+            if (!separated(replica, "", moment)) {
+                reachable += log.coordinators() - named;
+            }
+            return reachable < log.quorum();
+        });
+    }
+
+    /** When the promises let the tip wait: no quorum, too few durable copies, or most replicas without the block. */
+    List<Period> tipMayWait() {
+        return when(moment -> {
+            long replicas = impaired(NodeRole.REPLICA, moment, _ -> true);
+            return quorumInDoubt(moment)
+                    || impaired(NodeRole.FEED, moment, _ -> true) > 0
+                    || replicas * 2 > log.replicas()
+                    || log.replicas() - replicas < Math.min(DURABLE_COPIES, log.replicas());
+        });
+    }
+
+    /** When the fleet may be unable to answer. Neither the feed nor a shared stall of imports is a reason. */
+    List<Period> readsMayFail() {
+        return when(moment -> quorumInDoubt(moment)
+                || impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL) * 2 > log.replicas());
+    }
+
+    private boolean quorumInDoubt(long moment) {
+        return log.coordinators() - impaired(NodeRole.COORDINATOR, moment, _ -> true) < log.quorum();
+    }
+
+    private long impaired(NodeRole role, long moment, Predicate<FaultKind> counts) {
+        return impairments.stream()
+                .filter(impairment -> impairment.period().contains(moment) && counts.test(impairment.kind()))
+                .map(Impairment::node)
+                .filter(node -> NodeRole.of(node) == role)
+                .distinct()
+                .count();
+    }
+
+    private Stream<Fault> active(long moment) {
+        return log.faults().stream().filter(fault -> fault.startMicros() <= moment && moment < fault.endMicros());
+    }
+
+    private List<String> faultyCoordinators(long moment) {
+        return active(moment)
+                .flatMap(fault -> fault.nodes(NodeRole.COORDINATOR).stream())
+                .distinct()
+                .toList();
+    }
+
+    private boolean halted(String node, long moment) {
+        return active(moment).anyMatch(fault -> fault.kind().halts() && fault.affects(node, moment));
+    }
+
+    private boolean separated(String one, String other, long moment) {
+        return active(moment)
+                .anyMatch(fault ->
+                        fault.kind().separates() && fault.affects(one, moment) != fault.affects(other, moment));
+    }
+
+    /** The periods, in order and apart, in which the condition holds. It can change only at a turning point. */
+    private List<Period> when(LongPredicate condition) {
+        List<Period> periods = new ArrayList<>();
+        Long start = null;
+        for (long moment : turningPoints) {
+            boolean holds = condition.test(moment);
+            if (holds && start == null) {
+                start = moment;
+            } else if (!holds && start != null) {
+                periods.add(new Period(start, moment));
+                start = null;
+            }
+        }
+        return periods;
+    }
+}

@@ -1,0 +1,132 @@
+package tipfleet.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tipfleet.check.LedgerHistory.Published;
+import tipfleet.record.Fault;
+import tipfleet.record.FaultKind;
+import tipfleet.record.NodeRole;
+
+/**
+ * P4. A dead, paused, cut-off or stuck replica stops holding the tip within 3 s, and the tip reaches the newest block
+ * within 5 s.
+ *
+ * <p>Clients see a replica let go when the tip reaches a block that it cannot have: one published after its fault. A
+ * ledger that publishes often therefore tests the limits sharply, and a slow one only as far as {@link Limits#IMPORT}
+ * after its next block.
+ */
+final class ProgressCheck {
+    private final Run run;
+    private final List<Published> accepted;
+    private final List<Period> mayWait;
+    private final long usualLag;
+    private final Violations violations = new Violations();
+    private final List<String> findings = new ArrayList<>();
+
+    private ProgressCheck(Run run, Conditions conditions) {
+        this.run = run;
+        mayWait = conditions.tipMayWait();
+        accepted = run.ledger().blocks().stream()
+                .filter(block -> block.accepted() < run.watched().end())
+                .toList();
+        long[] lags = accepted.stream()
+                .filter(block -> run.watched().contains(block.accepted()) && run.reached(block) != Fault.NEVER)
+                .mapToLong(block -> Math.max(0, run.reached(block) - block.accepted()))
+                .sorted()
+                .toArray();
+        usualLag = lags.length == 0 ? 0 : lags[lags.length / 2];
+    }
+
+    static Verdict judge(Run run, Conditions conditions) {
+        return new ProgressCheck(run, conditions).judge();
+    }
+
+    private Verdict judge() {
+        if (accepted.isEmpty()) {
+            findings.add("the record has no accepted block; the publisher must keep a record too");
+            return Verdict.of(Verdict.Promise.P4, false, findings, violations);
+        }
+        checkHolds();
+        int timed = 0;
+        for (Fault fault : run.log().faults()) {
+            if (stopsImports(fault.kind()) && !fault.nodes(NodeRole.REPLICA).isEmpty() && time(fault)) {
+                timed++;
+            }
+        }
+        return Verdict.of(Verdict.Promise.P4, timed > 0, findings, violations);
+    }
+
+    private static boolean stopsImports(FaultKind kind) {
+        return kind.halts() || kind.separates() || kind == FaultKind.STALL || kind == FaultKind.STOP;
+    }
+
+    /** Whatever the cause, the tip never stands still for long while a newer block waits. */
+    private void checkHolds() {
+        long longest = 0;
+        long lastMove = run.watched().start();
+        for (Published block : accepted) {
+            long reached = seenOrEnd(block);
+            Period hold = new Period(Math.max(lastMove, block.accepted()), reached).longestOutside(mayWait);
+            longest = Math.max(longest, hold.length());
+            if (hold.length() > Limits.CATCH_UP + run.clockSlack()) {
+                violations.add(
+                        "the tip stood still for %s from %s, although %s was accepted at %s",
+                        Times.span(hold.length()),
+                        Times.moment(hold.start()),
+                        block.name(),
+                        Times.moment(block.accepted()));
+            }
+            lastMove = Math.max(lastMove, reached);
+        }
+        findings.add("%,d blocks with a median lag of %s; the tip's longest wait with no excuse was %s"
+                .formatted(accepted.size(), Times.span(usualLag), Times.span(longest)));
+    }
+
+    /** Times one fault, and says whether the run allowed that. */
+    private boolean time(Fault fault) {
+        String subject = Times.moment(fault.startMicros()) + " " + fault;
+        Optional<Published> missed = accepted.stream()
+                .filter(block -> block.offered() > fault.startMicros() + run.clockSlack())
+                .findFirst();
+        if (missed.isEmpty() || missed.get().accepted() > fault.endMicros()) {
+            findings.add(subject + ": not timed, as no block was published during it");
+            return false;
+        }
+        // A stuck replica's time runs from when most others hold a block that it lacks.
+        long start = fault.kind() == FaultKind.STALL ? missed.get().accepted() + usualLag : fault.startMicros();
+        long releaseBy = Math.max(start + Limits.RELEASE, missed.get().accepted() + Limits.IMPORT);
+        long catchUpBy = Math.max(start + Limits.CATCH_UP, releaseBy);
+        if (new Period(start, catchUpBy).overlapsAny(mayWait) || !run.watched().contains(start)) {
+            findings.add(subject + ": not timed, as the tip was allowed to wait");
+            return false;
+        }
+        Published newest = accepted.reversed().stream()
+                .filter(block -> block.accepted() <= catchUpBy - Limits.IMPORT)
+                .findFirst()
+                .orElseThrow();
+        long released = seenOrEnd(missed.get());
+        findings.add("%s: let go after %s, caught up after %s"
+                .formatted(subject, Times.span(released - start), Times.span(caughtUp(released) - start)));
+        if (released > releaseBy + run.clockSlack()) {
+            violations.add("%s: the tip was held for %s", subject, Times.span(released - start));
+        }
+        if (seenOrEnd(newest) > catchUpBy + run.clockSlack()) {
+            violations.add(
+                    "%s: the tip took %s to reach %s", subject, Times.span(seenOrEnd(newest) - start), newest.name());
+        }
+        return true;
+    }
+
+    /** When the tip had every block that, at the usual lag, it would have had on being let go. */
+    private long caughtUp(long released) {
+        return accepted.stream()
+                .filter(block -> block.accepted() + usualLag <= released)
+                .mapToLong(this::seenOrEnd)
+                .reduce(released, Math::max);
+    }
+
+    private long seenOrEnd(Published block) {
+        return Math.min(run.reached(block), run.watched().end());
+    }
+}

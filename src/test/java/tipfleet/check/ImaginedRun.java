@@ -1,0 +1,134 @@
+package tipfleet.check;
+
+import static tipfleet.check.Times.MILLISECOND;
+import static tipfleet.check.Times.SECOND;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import tipfleet.ledger.Hash;
+import tipfleet.record.Attempt;
+import tipfleet.record.BlockName;
+import tipfleet.record.FaultLogParser;
+import tipfleet.record.Publication;
+import tipfleet.record.RecordWriter;
+import tipfleet.record.Reply;
+import tipfleet.record.Source;
+
+/**
+ * Writes the record of a minute that never happened, in which a test says what each replica replied. A block comes
+ * every 250 ms; block 41, at 10.25 s, is a fork off block 37. A right fleet serves each block 100 ms after it came.
+ * Two hosts take turns to read the tip, every 10 ms, from five replicas in rotation. Times are from the run's start.
+ */
+final class ImaginedRun {
+    static final long START = 1_800_000_000 * SECOND;
+    static final int FORK = 41;
+    static final int FORK_PARENT = 37;
+    static final Reply REFUSED = new Reply.Refusal("no_lease");
+
+    private static final long LENGTH = 60 * SECOND;
+    private static final long INTERVAL = 250 * MILLISECOND;
+    private static final long LAG = 100 * MILLISECOND;
+    private static final int REPLICAS = 5;
+
+    /** What a replica replies to a request sent at some second. */
+    interface Fleet {
+        Reply reply(int replica, double second);
+    }
+
+    private final Path directory;
+    private final List<String> faults = new ArrayList<>();
+    private String tipRead = "lease";
+    private long secondHostAhead;
+    private long clockError;
+    private UnaryOperator<Attempt> adjust = UnaryOperator.identity();
+
+    ImaginedRun(Path directory) {
+        this.directory = directory;
+    }
+
+    static Reply.Answer answerFrom(int block) {
+        return new Reply.Answer(200, name(block), block + 1, block);
+    }
+
+    static Reply.Answer rightAnswer(double second) {
+        return answerFrom((int) Math.max(0, (Math.round(second * SECOND) - LAG) / INTERVAL));
+    }
+
+    static boolean between(double second, double from, double to) {
+        return from <= second && second < to;
+    }
+
+    /** Adds a line to the fault log. */
+    ImaginedRun at(double second, String what) {
+        faults.add("%d.%06d %s".formatted(START / SECOND + (long) second, Math.round(second % 1 * SECOND), what));
+        return this;
+    }
+
+    ImaginedRun confirming() {
+        tipRead = "confirm";
+        return this;
+    }
+
+    ImaginedRun withSecondClockAhead(long micros, long statedError) {
+        secondHostAhead = micros;
+        clockError = statedError;
+        return this;
+    }
+
+    ImaginedRun adjusting(UnaryOperator<Attempt> adjust) {
+        this.adjust = adjust;
+        return this;
+    }
+
+    Report check(Fleet fleet) throws IOException {
+        write(fleet);
+        return new Report(Summaries.read(List.of(directory)), FaultLogParser.parse(faultLog()));
+    }
+
+    String faultLog() {
+        StringBuilder text = new StringBuilder(
+                "faults 1 replicas=5 coordinators=3 tip-read=%s clock-error-ms=0\n".formatted(tipRead));
+        for (int replica = 0; replica < REPLICAS; replica++) {
+            text.append("node replica-%d host%1$d\n".formatted(replica));
+        }
+        return text + String.join("\n", faults);
+    }
+
+    void write(Fleet fleet) throws IOException {
+        try (var first = RecordWriter.create(directory.resolve("a"), new Source("a", "a", clockError));
+                var second = RecordWriter.create(directory.resolve("b"), new Source("b", "b", clockError))) {
+            for (int block = 0; block * INTERVAL < LENGTH; block++) {
+                Hash parent = name(block == FORK ? FORK_PARENT : block - 1).hash();
+                for (Publication.Stage stage : Publication.Stage.values()) {
+                    first.write(new Publication(name(block), parent, stage, START + block * INTERVAL));
+                }
+            }
+            for (int turn = 0; turn * 10L * MILLISECOND < LENGTH; turn++) {
+                long time = turn * 10L * MILLISECOND;
+                long sent = START + time + turn % 2 * secondHostAhead;
+                Reply reply = fleet.reply(turn % REPLICAS, (double) time / SECOND);
+                boolean answered = reply instanceof Reply.Answer;
+                Attempt attempt = new Attempt(
+                        "http://host" + turn % REPLICAS + ":7100",
+                        1,
+                        Attempt.NO_CHAIN,
+                        sent,
+                        sent,
+                        sent + MILLISECOND,
+                        answered,
+                        reply,
+                        answered ? Attempt.Verdict.RIGHT : Attempt.Verdict.UNCHECKED,
+                        "");
+                (turn % 2 == 0 ? first : second).write(adjust.apply(attempt));
+            }
+        }
+    }
+
+    private static BlockName name(int block) {
+        long height = block < FORK ? block : block - FORK + FORK_PARENT + 1;
+        return new BlockName(height, new Hash((long) block << 32, 0, 0, 1));
+    }
+}
