@@ -1,64 +1,159 @@
 package tipfleet.protocol.leader;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Sources;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
 
-/** Signatures only. One thread calls every method; {@code now} is read after the event has happened. */
-@SuppressWarnings("all")
+/**
+ * The decisions of one coordinator node. It follows the committed log always, and runs a {@link Leader} while Raft
+ * says that it leads.
+ *
+ * <p>One thread calls every method, with a {@code now} that was read after the event happened, and then arranges a
+ * {@link #tick} at {@link #nextDeadlineNanos}. Only the log survives a crash.
+ */
 public final class Coordinator {
-    private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+    private final Policy policy;
+    private final Effects effects;
+    private final Replay log = new Replay();
+    private final Set<Outbox<ToReplica>> replicaLinks = new LinkedHashSet<>();
+    private final Feeds feeds;
+    private @Nullable Election election;
+    private @Nullable Leader leader;
 
-    public Coordinator(Policy policy, Effects effects) {}
+    private record Election(long term, long at) {}
 
+    public Coordinator(Policy policy, Effects effects) {
+        this.policy = policy;
+        this.effects = effects;
+        this.feeds = new Feeds(effects);
+    }
+
+    /** Takes each committed command, in the log's order. */
     public void committed(Command command, long now) {
-        state.apply(command);
+        Outcome outcome = log.apply(command, now);
+        if (election == null) {
+            return;
+        }
+        long term = election.term();
+        if (log.state().term() > term) {
+            deposed();
+        } else if (leader != null) {
+            feeds.committed(term, command, outcome, log);
+            leader.committed(command, outcome, now);
+        } else if (log.state().term() == term) {
+            leader = new Leader(term, election.at(), policy, log, effects, now);
+            replicaLinks.forEach(link -> link.send(new ToReplica.Announce(term, now)));
+            feeds.announce(term);
+        }
     }
 
+    /** Replaces the state by a snapshot of the log, which only a follower is ever given. */
     public void restore(ReplicatedState.Snapshot snapshot, long now) {
-        state = new ReplicatedState(snapshot);
+        deposed();
+        log.restore(snapshot, now);
     }
 
-    public void elected(long term, long now) {}
+    /** This node has won an election. It starts to act when its first entry has been applied. */
+    public void elected(long term, long now) {
+        deposed();
+        election = new Election(term, now);
+        effects.propose(term, new Command.BeginTerm(term));
+    }
 
-    public void deposed() {}
+    /** This node no longer leads, or cannot tell what became of a proposal or a round. */
+    public void deposed() {
+        election = null;
+        leader = null;
+        feeds.unsubscribeAll();
+    }
 
-    public void roundConfirmed(long term, long round, long now) {}
+    public void roundConfirmed(long term, long round, long now) {
+        if (leader != null && leader.term() == term) {
+            leader.roundConfirmed(round, now);
+        }
+    }
 
-    public void replicaLinkOpened(Outbox<ToReplica> link, long now) {}
+    public void replicaLinkOpened(Outbox<ToReplica> link, long now) {
+        replicaLinks.add(link);
+        if (leader != null) {
+            link.send(new ToReplica.Announce(leader.term(), now));
+        }
+    }
 
-    public void replicaLinkClosed(Outbox<ToReplica> link) {}
+    /** A closed link proves nothing about the replica, whose lease runs on. */
+    public void replicaLinkClosed(Outbox<ToReplica> link) {
+        replicaLinks.remove(link);
+    }
 
-    public void fromReplica(Outbox<ToReplica> link, ToCoordinator message, long now) {}
+    public void fromReplica(Outbox<ToReplica> link, ToCoordinator message, long now) {
+        if (leader != null) {
+            switch (message) {
+                case ToCoordinator.Renewal renewal -> leader.renewed(link, renewal, now);
+            }
+        }
+    }
 
-    public void feedLinkOpened(Outbox<ToFeed> link) {}
+    public void feedLinkOpened(Outbox<ToFeed> link) {
+        feeds.opened(link);
+        if (leader != null) {
+            link.send(new ToFeed.Leading(leader.term()));
+        }
+    }
 
-    public void feedLinkClosed(Outbox<ToFeed> link) {}
+    public void feedLinkClosed(Outbox<ToFeed> link) {
+        feeds.closed(link);
+    }
 
-    public void fromFeed(Outbox<ToFeed> link, FromFeed message) {}
+    public void fromFeed(Outbox<ToFeed> link, FromFeed message) {
+        if (leader != null) {
+            switch (message) {
+                case FromFeed.Subscribe subscribe -> feeds.subscribe(leader.term(), link, subscribe.feed(), log);
+                case FromFeed.Register register ->
+                    effects.propose(leader.term(), new Command.RegisterBlock(register.block(), policy.maxAhead()));
+            }
+        }
+    }
 
-    public void tick(long now) {}
+    public void tick(long now) {
+        if (leader != null) {
+            leader.advance(now);
+        }
+    }
 
+    /** When {@link #tick} is next needed, or {@link Timing#NEVER}. Any other call may change it. */
     public long nextDeadlineNanos() {
-        return Timing.NEVER;
+        return leader == null ? Timing.NEVER : leader.nextDeadline();
     }
 
+    /** Empty unless this node leads. */
     public LivePeers livePeers() {
-        return new LivePeers(List.of(), List.of(), Set.of());
+        return leader == null
+                ? new LivePeers(List.of(), List.of(), Set.of())
+                : leader.fleet().livePeers(feeds.peers());
     }
 
-    public void assignSources(Map<String, Sources> plan) {}
+    /** Tells each node, by id, whom to pull from, if that has changed. */
+    public void assignSources(Map<String, Sources> plan) {
+        if (leader != null) {
+            feeds.assignSources(leader.term(), plan);
+            leader.assignSources(plan);
+        }
+    }
 
+    /** Takes time in proportion to the fleet. */
     public FleetStatus status(long now) {
-        return new FleetStatus(state.chain(), List.of(), null, null);
+        return StatusReport.of(log.state(), leader, now);
     }
 }

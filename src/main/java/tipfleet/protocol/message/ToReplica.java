@@ -21,7 +21,7 @@ public sealed interface ToReplica {
      *
      * @param sequence rises within the term
      * @param renewal the newest renewal that a quorum round has covered
-     * @param cut whether the leader is waiting for an acknowledgement
+     * @param urgent whether to renew at once: the leader is waiting for a cut to be acknowledged, or for a sign of life
      */
     record Grant(
             long term,
@@ -32,7 +32,7 @@ public sealed interface ToReplica {
             long epoch,
             long notBefore,
             long until,
-            boolean cut,
+            boolean urgent,
             long chainVersion,
             @Nullable ChainUpdate update)
             implements ToReplica {}

@@ -180,7 +180,7 @@ public final class ReplicaSession {
             update(grant.update());
         }
         boolean inStep = chain.version() == grant.chainVersion();
-        if (grant.cut() || (!inStep && answered == sent)) {
+        if (grant.urgent() || (!inStep && answered == sent)) {
             nextRenewalAt = now;
         }
 

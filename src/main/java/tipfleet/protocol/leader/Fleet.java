@@ -1,0 +1,191 @@
+package tipfleet.protocol.leader;
+
+import static tipfleet.protocol.ReplicaState.BENCHED;
+import static tipfleet.protocol.ReplicaState.CATCHING_UP;
+import static tipfleet.protocol.ReplicaState.GONE;
+import static tipfleet.protocol.ReplicaState.SERVING;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Peer;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.log.RosterEntry;
+
+/**
+ * The leader's replicas, and the rules for their states. States decide whom the tip waits for, which is a matter of
+ * progress only: safety rests on each member's {@link GrantedLease}, which is honoured in every state.
+ */
+final class Fleet {
+    /** Looking for silent replicas visits them all, so it is not done more often than this. */
+    private static final long SWEEP_SPACING = 20 * Timing.MILLISECOND;
+
+    private final Policy policy;
+    private final Replay log;
+    private final RosterLog rosterLog;
+    private final Effects effects;
+    private final Census census;
+    private final Map<String, Member> members = new LinkedHashMap<>();
+    private long nextSweepAt;
+    private long benchings;
+
+    Fleet(long electedAt, Policy policy, Replay log, RosterLog rosterLog, Effects effects) {
+        this.policy = policy;
+        this.log = log;
+        this.rosterLog = rosterLog;
+        this.effects = effects;
+        this.census = new Census(policy);
+        this.nextSweepAt = electedAt;
+        // An earlier leader granted only what a quorum round before this election covered.
+        long inheritedEnd = electedAt + Timing.atMost(Timing.LEASE);
+        for (RosterEntry entry : log.state().roster()) {
+            boolean leased = entry.state() == SERVING && entry.readMode() == ReadMode.LEASE;
+            long leaseEnd = leased ? inheritedEnd : log.lingeringLeaseEnd(entry.id());
+            add(new Member(entry, leaseEnd, electedAt));
+        }
+    }
+
+    Collection<Member> members() {
+        return members.values();
+    }
+
+    Census census() {
+        return census;
+    }
+
+    long benchings() {
+        return benchings;
+    }
+
+    /** The incarnation that has this id. It keeps the id until it is logged as gone and its lease has ended. */
+    @Nullable
+    Member find(String id) {
+        return members.get(id);
+    }
+
+    Member add(Member member) {
+        members.put(member.id, member);
+        member.drained = log.state().isDrained(member.id);
+        census.recount(member, log.chain().lastFork());
+        return member;
+    }
+
+    /** Puts a member that has just been heard from where its report says that it belongs. */
+    void place(Member member, long now) {
+        census.recount(member, log.chain().lastFork());
+        if (member.state == BENCHED) {
+            member.probation.observe(member.holdsTip(log.tipOrder()), policy.shortGraceNanos(), now);
+        }
+        ReplicaState state = rightfulState(member, now);
+        if (member.state == BENCHED && state == SERVING) {
+            member.probation.returned(now);
+        }
+        move(member, state);
+        nextSweepAt = Math.min(nextSweepAt, member.left ? now + SWEEP_SPACING : member.silentAt());
+    }
+
+    void bench(Member member, long now) {
+        benchings++;
+        member.probation.benched(now);
+        move(member, BENCHED);
+    }
+
+    void drainChanged(Member member) {
+        member.drained = log.state().isDrained(member.id);
+        census.recount(member, log.chain().lastFork());
+        if (member.drained && member.state != GONE) {
+            move(member, BENCHED);
+        }
+    }
+
+    void forked() {
+        members.values().forEach(member -> census.recount(member, log.chain().lastFork()));
+    }
+
+    /** Those who got to the new tip before they could join, or who lack it after all, move now. */
+    void tipMoved(long now) {
+        for (Member member : members.values()) {
+            if (member.state != GONE && member.holdings != null) {
+                place(member, now);
+            }
+        }
+    }
+
+    /** Removes the silent, and frees the ids of those who are gone for certain. */
+    void advance(long now) {
+        if (now < nextSweepAt) {
+            return;
+        }
+        long next = Timing.NEVER;
+        for (Member member : List.copyOf(members.values())) {
+            if (now >= member.silentAt()) {
+                move(member, GONE);
+            }
+            if (member.state != GONE) {
+                next = Math.min(next, member.silentAt());
+            } else if (member.proposedState == GONE && member.committedState == GONE && now >= member.lease.end()) {
+                members.remove(member.id);
+            } else {
+                next = Math.min(next, member.lease.end());
+            }
+        }
+        nextSweepAt = Math.max(next, now + SWEEP_SPACING);
+    }
+
+    long nextDeadline() {
+        return nextSweepAt;
+    }
+
+    LivePeers livePeers(List<Peer> feeds) {
+        List<Peer> replicas = new ArrayList<>();
+        Set<String> serving = new LinkedHashSet<>();
+        for (Member member : members.values()) {
+            if (member.peer != null && member.state != GONE) {
+                replicas.add(member.peer);
+                if (member.state == SERVING) {
+                    serving.add(member.id);
+                }
+            }
+        }
+        return new LivePeers(feeds, replicas, serving);
+    }
+
+    private ReplicaState rightfulState(Member member, long now) {
+        if (member.left) {
+            return GONE;
+        } else if (member.drained) {
+            return BENCHED;
+        } else if (member.state == SERVING) {
+            return member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
+        } else if (member.state == BENCHED && member.holdings != null) {
+            return isFit(member) && (member.probation.isOver(now) || census.mostAreBenched()) ? SERVING : BENCHED;
+        }
+        return isFit(member) ? SERVING : CATCHING_UP;
+    }
+
+    /** It holds the tip, and would not hold back a block that most already have. */
+    private boolean isFit(Member member) {
+        if (member.holdings == null || !member.holdsTip(log.tipOrder())) {
+            return false;
+        }
+        long pace = census.heldByHalf();
+        return (member.holdings.complete() || !census.anyComplete())
+                && (pace <= log.tipOrder() || member.progress(log.chain().lastFork()) >= pace);
+    }
+
+    private void move(Member member, ReplicaState state) {
+        if (member.state != state) {
+            member.state = state;
+            census.recount(member, log.chain().lastFork());
+            rosterLog.changed(member);
+            effects.peersChanged();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package tipfleet.protocol.leader;
+
+import static tipfleet.protocol.Timing.MAX_HANDOVER_LEAD;
+import static tipfleet.protocol.Timing.MILLISECOND;
+
+import java.util.HashSet;
+import java.util.Set;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Registered;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.log.Command;
+
+/**
+ * Moves the tip without stopping the fleet. The invariant: no epoch is used before every lease on the last has ended.
+ *
+ * <pre>
+ *   cut at F        all acknowledged       committed       F
+ *      |------------------|--------------------|-----------|---------
+ *      leases on e run on, to F                grants for e+1, from F
+ * </pre>
+ *
+ * <p>While someone owes an acknowledgement, F slides forward and the others are extended to it, so that replica
+ * delays the tip and nobody's reads. Once the tip is proposed, F stays: the entry may commit whatever this node sees.
+ */
+final class Handover {
+    /** Covers the grants' way to the replicas, and a pause at either end. */
+    private static final long BASE_RESERVE = 15 * MILLISECOND;
+
+    private static final long SENDING_ONE_GRANT = 20_000;
+
+    private enum Phase {
+        IDLE,
+        CUTTING,
+        PROPOSED
+    }
+
+    private final long term;
+    private final Policy policy;
+    private final Replay log;
+    private final Fleet fleet;
+    private final Grants grants;
+    private final Effects effects;
+    /** Those whose leases may run past {@link #switchAt}. No grant does, so between slides this set only shrinks. */
+    private final Set<Member> owing = new HashSet<>();
+
+    private Phase phase = Phase.IDLE;
+    private long switchAt;
+    private long lead;
+    private long reserve;
+    private long proposedAt;
+    private long recentCommitNanos = 5 * MILLISECOND;
+    private long slides;
+
+    Handover(long term, Policy policy, Replay log, Fleet fleet, Grants grants, Effects effects) {
+        this.term = term;
+        this.policy = policy;
+        this.log = log;
+        this.fleet = fleet;
+        this.grants = grants;
+        this.effects = effects;
+    }
+
+    /** Works towards making this block the tip. A later call may name another. */
+    void advance(Registered next, long now) {
+        if (phase == Phase.IDLE) {
+            phase = Phase.CUTTING;
+            reserve = Math.min(
+                    MAX_HANDOVER_LEAD / 2,
+                    BASE_RESERVE + 2 * recentCommitNanos + fleet.members().size() * SENDING_ONE_GRANT);
+            lead = 2 * reserve;
+            // With no lease running, as in a fleet that only confirms, there is nothing to schedule.
+            schedule(lastLeaseEnd() <= now ? now : now + lead, now);
+        } else if (now >= nextDeadline()) {
+            // Each slide costs a message to everyone, so they get longer.
+            slides++;
+            lead = Math.min(MAX_HANDOVER_LEAD, 2 * lead);
+            schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);
+        }
+        if (phase == Phase.CUTTING && owing.isEmpty() && log.unknownLeasesEnd() <= switchAt) {
+            phase = Phase.PROPOSED;
+            proposedAt = now;
+            Chain chain = log.chain();
+            effects.propose(
+                    term,
+                    new Command.MoveTip(
+                            term,
+                            chain.lastFork(),
+                            chain.moveTip(next.hash(), policy.forkWindow()),
+                            Math.max(0, switchAt - now)));
+        }
+    }
+
+    /** There is no block to move to any more, as after a fork. */
+    void cancel(long now) {
+        if (phase == Phase.CUTTING) {
+            resume(now);
+        }
+    }
+
+    /** The proposal has been applied. The caller tells the replicas if it moved the tip. */
+    void decided(boolean moved, long now) {
+        // A peak that fades, so that one slow fsync lengthens the next few handovers and then is forgotten.
+        recentCommitNanos = Math.max(now - proposedAt, recentCommitNanos * 3 / 4);
+        if (moved) {
+            grants.beginEpoch();
+            phase = Phase.IDLE;
+        } else {
+            resume(now);
+        }
+    }
+
+    void heardFrom(Member member) {
+        if (member.lease.end() <= switchAt) {
+            owing.remove(member);
+        }
+    }
+
+    boolean waitsFor(Member member) {
+        return owing.contains(member);
+    }
+
+    long slides() {
+        return slides;
+    }
+
+    /** The last moment that leaves time to commit and to send the grants before the switch. */
+    long nextDeadline() {
+        return phase == Phase.CUTTING ? switchAt - reserve : Timing.NEVER;
+    }
+
+    private void schedule(long time, long now) {
+        switchAt = time;
+        grants.capAt(time);
+        Set<Member> alreadyCut = new HashSet<>(owing);
+        owing.clear();
+        for (Member member : fleet.members()) {
+            if (member.lease.end() > time) {
+                owing.add(member);
+            }
+            if (member.lease.end() > Timing.LONG_AGO && time > now && !alreadyCut.contains(member)) {
+                grants.push(member, now);
+            }
+        }
+    }
+
+    private void resume(long now) {
+        grants.capAt(Timing.NEVER);
+        phase = Phase.IDLE;
+        owing.clear();
+        fleet.members().forEach(member -> grants.push(member, now));
+    }
+
+    private long lastLeaseEnd() {
+        long end = log.unknownLeasesEnd();
+        for (Member member : fleet.members()) {
+            end = Math.max(end, member.lease.end());
+        }
+        return end;
+    }
+}

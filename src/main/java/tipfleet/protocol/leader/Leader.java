@@ -1,0 +1,236 @@
+package tipfleet.protocol.leader;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Registered;
+import tipfleet.chain.Sources;
+import tipfleet.chain.Tip;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.leader.FleetStatus.Wait;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.Outcome;
+import tipfleet.protocol.log.RosterEntry;
+import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToReplica;
+
+/** One term of leadership. A renewal costs the same at any size of fleet; a block or a tip costs a message to each. */
+final class Leader {
+    /** A branch that is lower than the tip is taken to be complete when no block has followed for this long. */
+    private static final long FORK_QUIET = 750 * Timing.MILLISECOND;
+
+    /** The tip goes to a lower branch this long after the fork at the latest, which is inside P4's 3 s. */
+    private static final long FORK_PATIENCE = 2_500 * Timing.MILLISECOND;
+
+    private final long term;
+    private final Replay log;
+    private final Effects effects;
+    private final RosterLog rosterLog;
+    private final Fleet fleet;
+    private final Stragglers stragglers;
+    private final Grants grants;
+    private final Handover handover;
+
+    private List<Registered> successors;
+    private long behindSince;
+    private long nextTipAt = Timing.NEVER;
+
+    Leader(long term, long electedAt, Policy policy, Replay log, Effects effects, long now) {
+        this.term = term;
+        this.log = log;
+        this.effects = effects;
+        rosterLog = new RosterLog(term, effects);
+        fleet = new Fleet(electedAt, policy, log, rosterLog, effects);
+        stragglers = new Stragglers(policy, log, fleet);
+        grants = new Grants(term, log, effects);
+        handover = new Handover(term, policy, log, fleet, grants, effects);
+        successors = log.chain().successors();
+        behindSince = now;
+    }
+
+    void renewed(Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
+        Member member = fleet.find(renewal.replica());
+        if (member != null && member.incarnation != renewal.incarnation()) {
+            link.send(new ToReplica.NameInUse(term));
+            return;
+        }
+        boolean thisTerm = renewal.term() == term;
+        if (member != null && thisTerm) {
+            if (renewal.number() <= member.lastRenewal) {
+                return;
+            }
+            member.lease.acknowledged(renewal.acknowledged());
+            if (renewal.leaving()) {
+                member.lease.returned();
+            }
+            handover.heardFrom(member);
+        }
+        // A replica that can send but not hear would otherwise renew for ever, and never acknowledge a cut.
+        boolean hears = thisTerm && now - renewal.heardStamp() < Timing.SILENCE;
+        ToCoordinator.Hello hello = renewal.hello();
+        if (hears && member == null && hello != null) {
+            RosterEntry absent =
+                    new RosterEntry(renewal.replica(), renewal.incarnation(), hello.readMode(), ReplicaState.GONE);
+            member = fleet.add(new Member(absent, Timing.LONG_AGO, renewal.heardStamp()));
+        }
+        if (hears && member != null && (hello != null || member.peer != null)) {
+            accept(member, link, renewal, now);
+        } else {
+            link.send(new ToReplica.Announce(term, now));
+        }
+        advance(now);
+    }
+
+    void roundConfirmed(long round, long now) {
+        grants.roundConfirmed(round, now);
+    }
+
+    void committed(Command command, Outcome outcome, long now) {
+        boolean advanced = outcome instanceof Outcome.ChainAdvanced;
+        switch (command) {
+            case Command.RegisterBlock _ when advanced -> blockRegistered(now);
+            case Command.MoveTip move
+            when move.term() == term -> {
+                handover.decided(advanced, now);
+                if (advanced) {
+                    tipMoved(now);
+                }
+            }
+            case Command.ChangeRoster batch
+            when batch.term() == term ->
+                rosterLog.committed().stream().filter(Member::isLoggedAsServing).forEach(m -> grants.push(m, now));
+            case Command.Drain drain -> drainChanged(fleet.find(drain.replica()), now);
+            default -> {}
+        }
+        advance(now);
+    }
+
+    void advance(long now) {
+        fleet.advance(now);
+        stragglers.advance(now).forEach(benched -> grants.push(benched, now));
+        rosterLog.advance(now);
+
+        Registered next = nextTip();
+        long readyAt = next == null ? Timing.NEVER : Math.max(grants.notBefore(), forkSettlesAt(next));
+        if (next != null && now >= readyAt) {
+            handover.advance(next, now);
+        } else {
+            handover.cancel(now);
+        }
+        nextTipAt = now >= readyAt ? Timing.NEVER : readyAt;
+    }
+
+    long nextDeadline() {
+        long members = Math.min(fleet.nextDeadline(), Math.min(stragglers.nextDeadline(), rosterLog.nextDeadline()));
+        return Math.min(members, Math.min(handover.nextDeadline(), nextTipAt));
+    }
+
+    void assignSources(Map<String, Sources> plan) {
+        for (Member member : fleet.members()) {
+            Sources sources = plan.get(member.id);
+            if (sources != null && !sources.equals(member.sources)) {
+                member.sources = sources;
+                sendSources(member);
+            }
+        }
+    }
+
+    long term() {
+        return term;
+    }
+
+    Fleet fleet() {
+        return fleet;
+    }
+
+    boolean isHeldBackBy(Member member) {
+        long progress = Math.max(log.tipOrder(), member.progress(log.chain().lastFork()));
+        return handover.waitsFor(member)
+                || (member.state == ReplicaState.SERVING
+                        && progress < fleet.census().durable());
+    }
+
+    FleetStatus.Leading report(long now) {
+        long waiting = successors.isEmpty() ? 0 : now - behindSince;
+        return new FleetStatus.Leading(term, waitingFor(now), waiting, fleet.benchings(), handover.slides());
+    }
+
+    private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
+        boolean newPeer = member.peer == null;
+        member.report(link, renewal);
+        fleet.place(member, now);
+        if (newPeer) {
+            effects.peersChanged();
+        } else if (renewal.hello() != null) {
+            sendSources(member);
+        }
+        grants.answerAfterRound(member, new ToReplica.Receipt(renewal.number(), renewal.sentAt(), now));
+    }
+
+    private void sendSources(Member member) {
+        if (member.link != null && member.sources != null) {
+            member.link.send(new ToReplica.PullFrom(term, member.sources));
+        }
+    }
+
+    private void blockRegistered(long now) {
+        behindSince = successors.isEmpty() ? now : behindSince;
+        if (log.chain().lastFork() == log.chain().version()) {
+            fleet.forked();
+        }
+        chainChanged(now);
+    }
+
+    private void tipMoved(long now) {
+        behindSince = now;
+        fleet.tipMoved(now);
+        chainChanged(now);
+    }
+
+    private void chainChanged(long now) {
+        successors = log.chain().successors();
+        fleet.members().forEach(member -> grants.push(member, now));
+    }
+
+    private void drainChanged(@Nullable Member member, long now) {
+        if (member != null) {
+            fleet.drainChanged(member);
+            grants.push(member, now);
+        }
+    }
+
+    /** The newest successor of the tip that every serving replica holds. */
+    private @Nullable Registered nextTip() {
+        long held = fleet.census().heldByAllServing();
+        for (Registered successor : successors.reversed()) {
+            if (successor.order() <= held) {
+                return successor;
+            }
+        }
+        return null;
+    }
+
+    /** Going down to a branch that is still arriving would make payments that are on both branches blink out. */
+    private long forkSettlesAt(Registered next) {
+        Tip tip = log.chain().tip();
+        if (tip == null || next.height() >= tip.block().height()) {
+            return Timing.LONG_AGO;
+        }
+        long quietAt = next.equals(successors.getLast()) ? log.registeredAt() + FORK_QUIET : Timing.NEVER;
+        return Math.min(quietAt, log.tipAbandonedAt() + FORK_PATIENCE);
+    }
+
+    private Wait waitingFor(long now) {
+        Registered next = nextTip();
+        if (successors.isEmpty()) {
+            return Wait.NOTHING;
+        } else if (next != null) {
+            return now < forkSettlesAt(next) ? Wait.REST_OF_FORK : Wait.HANDOVER;
+        } else if (fleet.census().durable() <= log.tipOrder()) {
+            return Wait.COPIES;
+        }
+        return fleet.census().heldByHalf() <= log.tipOrder() ? Wait.MOST_REPLICAS : Wait.STRAGGLERS;
+    }
+}

@@ -1,0 +1,122 @@
+package tipfleet.protocol.leader;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Chain;
+import tipfleet.chain.ChainEvent;
+import tipfleet.chain.ChainUpdate;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.Outcome;
+import tipfleet.protocol.log.ReplicatedState;
+
+/**
+ * The replicated state, and what this node learned about time by watching it change.
+ *
+ * <p>A command is applied after it was proposed. So a span that it counts from its proposal has certainly ended that
+ * long after its application here, on this node's own clock. That lets a new leader wait only for what is left.
+ */
+final class Replay {
+    /** A copy of the chain that is further behind than this many events is replaced whole. */
+    private static final int RECENT_EVENTS = 32;
+
+    private final Map<String, Long> lingeringLeases = new HashMap<>();
+    private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+    private List<ChainEvent> recentEvents = List.of();
+    private long tipOrder;
+    private long tipStartsBy = Timing.LONG_AGO;
+    private long unknownLeasesEnd = Timing.LONG_AGO;
+    private long registeredAt = Timing.LONG_AGO;
+    private long tipAbandonedAt = Timing.LONG_AGO;
+
+    Outcome apply(Command command, long now) {
+        Chain before = chain();
+        Outcome outcome = state.apply(command);
+        if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event)) {
+            remember(event);
+            if (command instanceof Command.MoveTip move) {
+                tipOrder = chain().tipOrder();
+                tipStartsBy = now + Timing.atMost(move.startsInNanos());
+            } else {
+                registeredAt = now;
+                tipAbandonedAt = headExtendsTip(before) ? now : tipAbandonedAt;
+            }
+        } else if (outcome instanceof Outcome.Applied && command instanceof Command.ChangeRoster batch) {
+            lingeringLeases.values().removeIf(end -> end <= now);
+            for (Command.RosterChange change : batch.changes()) {
+                lingeringLeases.put(change.entry().id(), now + Timing.atMost(change.leaseLeftNanos()));
+            }
+        }
+        return outcome;
+    }
+
+    /** A snapshot hides when its last entries were made, so the worst is assumed. */
+    void restore(ReplicatedState.Snapshot snapshot, long now) {
+        state = new ReplicatedState(snapshot);
+        recentEvents = List.of();
+        lingeringLeases.clear();
+        tipOrder = chain().tipOrder();
+        tipStartsBy = now + Timing.atMost(Timing.MAX_HANDOVER_LEAD);
+        unknownLeasesEnd = now + Timing.atMost(Timing.LEASE);
+    }
+
+    ReplicatedState state() {
+        return state;
+    }
+
+    Chain chain() {
+        return state.chain();
+    }
+
+    long tipOrder() {
+        return tipOrder;
+    }
+
+    /** By this time, every lease on the epoch before the tip's has ended. */
+    long tipStartsBy() {
+        return tipStartsBy;
+    }
+
+    /** By this time, the lease of a replica that is not logged as serving has ended. */
+    long lingeringLeaseEnd(String replica) {
+        return lingeringLeases.getOrDefault(replica, Timing.LONG_AGO);
+    }
+
+    /** By this time, the leases of replicas whose removal is hidden in a snapshot have ended. */
+    long unknownLeasesEnd() {
+        return unknownLeasesEnd;
+    }
+
+    /** When the head was registered. */
+    long registeredAt() {
+        return registeredAt;
+    }
+
+    /** If the head's branch does not contain the tip: since when. */
+    long tipAbandonedAt() {
+        return tipAbandonedAt;
+    }
+
+    /** The events that a copy at this version lacks, or null if it lacks none or they are forgotten. */
+    @Nullable
+    ChainUpdate eventsSince(long version) {
+        long missing = chain().version() - version;
+        return missing <= 0 || missing > recentEvents.size()
+                ? null
+                : new ChainUpdate.Events(
+                        version, recentEvents.subList(recentEvents.size() - (int) missing, recentEvents.size()));
+    }
+
+    private boolean headExtendsTip(Chain chain) {
+        return chain.headBranch().stream().anyMatch(entry -> entry.order() == tipOrder);
+    }
+
+    private void remember(ChainEvent event) {
+        List<ChainEvent> events = new ArrayList<>(recentEvents);
+        events.add(event);
+        recentEvents = List.copyOf(events.subList(Math.max(0, events.size() - RECENT_EVENTS), events.size()));
+    }
+}
