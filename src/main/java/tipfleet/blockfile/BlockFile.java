@@ -69,6 +69,10 @@ public final class BlockFile {
         }
     }
 
+    public BlockInfo info() {
+        return info;
+    }
+
     public BlockIndex loadIndex() throws IOException {
         return new BlockIndex(frames, layout());
     }

@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 public final class HistoryRun {
     static final int LONGEST = 32;
 
+    public static final int LONGEST_VALUE_BYTES = (LONGEST - 1) * Integer.BYTES;
+
     private HistoryRun() {}
 
     /** Receives positions, newest first. */

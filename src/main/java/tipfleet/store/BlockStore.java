@@ -1,95 +1,203 @@
 package tipfleet.store;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tipfleet.blockfile.BlockFile;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
+import tipfleet.node.DurableFiles;
+import tipfleet.node.Resources;
 
-/** A replica's blocks and snapshots. Any thread may call any method. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A replica's blocks and snapshots.
+ *
+ * <p>Any thread may call any method. Those that declare no {@link IOException} wait for no other thread and write
+ * nothing. The store starts no threads: its owner calls {@link #recover}, {@link #settle} and {@link #scrub}, at low
+ * priority. A write that finds the disk full throws {@link DiskFullException}, and can be tried again.
+ */
 public final class BlockStore implements AutoCloseable {
-    private BlockStore() {}
+    private final StoreFolder folder;
+    private final StoreSettings settings;
+    private final Resources resources;
+    private final BlockFiles files;
+    private final SettledLog log;
+    private final Shelf shelf;
+    private final Settler settler;
+    private final Scrubber scrubber;
 
-    /** Opens or creates the store in a replica's data folder. {@code onDamage} runs on any thread and must not block. */
+    private BlockStore(StoreFolder folder, StoreSettings settings, Runnable onDamage, Resources resources)
+            throws IOException {
+        this.folder = folder;
+        this.settings = settings;
+        this.resources = resources;
+        folder.prepare();
+        log = resources.add(SettledLog.open(folder));
+        files = resources.add(new BlockFiles(folder, settings.openFiles(), onDamage));
+        shelf = new Shelf(files);
+        settler = resources.add(new Settler(folder, settings, files, shelf, log, onDamage));
+        scrubber = new Scrubber(shelf, settler, files);
+        settler.start();
+    }
+
+    /**
+     * Opens or creates the store in a replica's data folder. Call {@link #recover} next.
+     *
+     * @param onDamage called when there is new work for {@link #recover} or a new entry in {@link #damaged}; it runs on
+     *     the thread that found the damage, and must not block
+     */
     public static BlockStore open(Path dataFolder, StoreSettings settings, Runnable onDamage) throws IOException {
-        throw new UnsupportedOperationException();
+        Resources resources = new Resources();
+        try {
+            return new BlockStore(StoreFolder.in(dataFolder), settings, onDamage, resources);
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
     }
 
-    /** Names the parent of the ledger's first block. Call it after each open. */
-    public void begin(Hash origin) {}
+    /** Names the parent of the ledger's first block. Until a block has settled, nothing is held without it. */
+    public void begin(Hash origin) {
+        shelf.begin(origin);
+    }
 
-    /** Where to download a block. Throws {@link DiskFullException} if there is no room for it. */
+    /** Where to download a block. Throws {@link DiskFullException} if it would eat into the reserve. */
     public Path stagingPath(BlockInfo block) throws IOException {
-        throw new UnsupportedOperationException();
+        folder.requireRoom(block.sizeBytes() + settings.reserveBytes());
+        return folder.staged(block);
     }
 
-    /** Verifies the staged file and stores it durably, in any order. Replaces a damaged copy. */
-    public void add(BlockInfo block, Path staged) throws IOException {}
+    /**
+     * Verifies a staged file and stores it durably. Blocks may come in any order, and adding a stored block again
+     * replaces its file. The staged file is gone afterwards, whatever happens.
+     */
+    public void add(BlockInfo block, Path staged) throws IOException {
+        try {
+            BlockFile.verify(staged, block);
+            // The long sync happens here, where it holds up no other import.
+            DurableFiles.sync(staged);
+            shelf.add(block, staged);
+        } catch (IOException e) {
+            throw DiskFullException.classify(e);
+        } finally {
+            Files.deleteIfExists(staged);
+        }
+    }
 
     /** Whether the block's file is stored and not known to be damaged. */
     public boolean has(Hash hash) {
-        return false;
+        return info(hash) != null;
     }
 
     /** Whether the block can be pinned: it is the base's top, or it and its ancestors down to the base are stored. */
     public boolean holds(Hash hash) {
-        return false;
+        return shelf.holdings().chain(hash, files) != null;
     }
-
-    public List<BlockInfo> unsettled() {
-        return List.of();
-    }
-
-    /** Null if the block is not held, or if the base is already above {@code keepHeight}. */
-    public @Nullable Snapshot pin(Hash hash, long keepHeight) {
-        return null;
-    }
-
-    public long settledCount() {
-        return 0;
-    }
-
-    /** Applies the entry whose sequence is {@link #settledCount}. Its block must have been added. */
-    public void settle(Settled entry) throws IOException {}
-
-    public List<Settled> settled(long from, int limit) throws IOException {
-        return List.of();
-    }
-
-    public void discard(Hash hash) throws IOException {}
 
     /** Any stored block that is not known to be damaged. */
     public @Nullable BlockInfo info(Hash hash) {
-        return null;
+        return files.isDamaged(hash) ? null : shelf.info(hash);
     }
 
     /** Where a stored block's file is. The path never changes. */
     public Path path(Hash hash) {
-        throw new UnsupportedOperationException();
+        return folder.block(hash);
     }
 
+    /** The stored blocks that are not in the base, lowest first. */
+    public List<BlockInfo> unsettled() {
+        return shelf.holdings().unsettledBlocks();
+    }
+
+    /** The size of the unsettled blocks. */
     public long retainedBytes() {
-        return 0;
+        return shelf.holdings().unsettled().values().stream()
+                .mapToLong(block -> block.info().sizeBytes())
+                .sum();
     }
 
-    /** Blocks whose files must be fetched and added again. */
+    /**
+     * The ledger after that block, with the accounts of every height from {@code keepHeight} up. Settling never changes
+     * what it shows. Null if the block is not held, or if the base is already above {@code keepHeight}.
+     */
+    public @Nullable Snapshot pin(Hash hash, long keepHeight) {
+        Layers layers = shelf.layers(hash, keepHeight);
+        return layers == null ? null : new PinnedSnapshot(layers, keepHeight, () -> shelf.layers(hash, keepHeight));
+    }
+
+    /** Deletes a block that will never settle. It does nothing to a settled block, or while the base is rebuilt. */
+    public void discard(Hash hash) throws IOException {
+        shelf.discard(hash, block -> !settler.mayBeLogged(block));
+    }
+
+    /** How many entries the base has applied. It falls when a damaged base is rebuilt. */
+    public long settledCount() {
+        return shelf.holdings().progress().count();
+    }
+
+    /**
+     * Durably applies the entry whose sequence is {@link #settledCount}. Its block must have been added. After an {@link
+     * IOException} or a {@link DamagedDataException}, call {@link #recover} and try again.
+     */
+    public void settle(Settled entry) throws IOException {
+        try {
+            settler.settle(entry);
+        } catch (IOException e) {
+            throw DiskFullException.classify(e);
+        }
+    }
+
+    /** Up to {@code limit} entries of the settled log. The list ends early at a damaged record. */
+    public List<Settled> settled(long from, int limit) throws IOException {
+        List<Settled> entries = new ArrayList<>();
+        for (long sequence = from; sequence >= 0 && sequence < log.count() && entries.size() < limit; sequence++) {
+            Settled entry = settler.read(sequence);
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    /** Blocks whose files must be fetched and added again, lowest first. */
     public List<BlockInfo> damaged() {
-        return List.of();
+        List<BlockInfo> damaged = new ArrayList<>();
+        for (BlockInfo block : files.damaged()) {
+            if (block.equals(shelf.info(block.hash())) || settler.mayBeLogged(block)) {
+                damaged.add(block);
+            } else {
+                // A late reader of a block that has been discarded.
+                files.dismiss(block);
+            }
+        }
+        return damaged;
     }
 
-    /** Does one step of rebuilding the base from this disk. Returns false when there is nothing that it can do. */
+    /**
+     * Does one step of bringing the base and the settled log back in line after a crash or damage, from this disk
+     * alone. Returns false when they are in line, or when it needs one of the {@link #damaged} blocks.
+     */
     public boolean recover() throws IOException {
-        return false;
+        try {
+            return settler.recover();
+        } catch (IOException e) {
+            throw DiskFullException.classify(e);
+        }
     }
 
-    /** Verifies one stored file, and returns how many bytes that read. */
+    /** Verifies the next stored file against its digest, and returns how many bytes that read. */
     public long scrub() throws IOException {
-        return 0;
+        return scrubber.step();
     }
 
+    /** Waits for a merge that is under way. Snapshots that are still pinned refuse from now on. */
     @Override
-    public void close() {}
+    public void close() {
+        resources.close();
+    }
 }

@@ -10,4 +10,11 @@ public final class DiskFullException extends IOException {
     DiskFullException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
+
+    /** The JDK and RocksDB report ENOSPC and EDQUOT only in their text. */
+    static IOException classify(IOException failure) {
+        String text = String.valueOf(failure.getMessage());
+        boolean full = text.contains("No space left on device") || text.contains("Disk quota exceeded");
+        return full && !(failure instanceof DiskFullException) ? new DiskFullException(text, failure) : failure;
+    }
 }

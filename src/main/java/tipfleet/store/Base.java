@@ -1,0 +1,207 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.blockfile.BlockFile;
+import tipfleet.blockfile.BlockIndex;
+import tipfleet.chain.Settled;
+import tipfleet.node.Resources;
+
+/**
+ * The RocksDB index of every settled block. It holds accounts, and positions in block files; no bodies.
+ *
+ * <p>One thread merges and closes; any thread reads, through a {@link BaseView}. It may be closed while views are in
+ * use: native calls run between {@link #enter} and {@link #leave}, and fail cleanly afterwards.
+ */
+final class Base implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Base.class);
+
+    /** A cached reader is about 300 bytes, and saves a look-up of its height. */
+    private static final int READERS_PER_OPEN_FILE = 16;
+
+    final RocksDB db;
+    final BlockFiles files;
+
+    /** Readers of final blocks, in the slot that their height gives. */
+    final AtomicReferenceArray<@Nullable BlockFile> readers;
+
+    private final Resources natives;
+    private final BaseWriter writer;
+    private final Runnable onDamage;
+    private final StampedLock inUse = new StampedLock();
+    private final Set<BaseView> views = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean damaged = new AtomicBoolean();
+    private volatile boolean closed;
+    private boolean writeFailed;
+    private Progress progress;
+
+    private Base(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage, Resources natives)
+            throws RocksDBException {
+        Options options = BaseOptions.create(settings, natives);
+        this.db = natives.add(RocksDB.open(options, folder.base().toString()));
+        this.files = files;
+        this.natives = natives;
+        this.onDamage = onDamage;
+        this.writer = new BaseWriter(db, options, folder, settings);
+        this.readers = new AtomicReferenceArray<>(settings.openFiles() * READERS_PER_OPEN_FILE);
+        byte[] stored = db.get(BaseKeys.progress());
+        Progress decoded = stored == null ? Progress.NONE : Progress.decode(stored);
+        if (decoded == null) {
+            throw new RocksDBException(
+                    "another release wrote it", new Status(Status.Code.NotSupported, Status.SubCode.None, ""));
+        }
+        this.progress = decoded;
+    }
+
+    /** Opens the base, or an empty one in place of one that is damaged. */
+    static Base open(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage)
+            throws IOException {
+        RocksLibrary.load();
+        for (boolean wiped = false; ; wiped = true) {
+            Resources natives = new Resources();
+            try {
+                return new Base(folder, settings, files, onDamage, natives);
+            } catch (RocksDBException e) {
+                natives.close();
+                if (wiped || !isDamage(e)) {
+                    throw DiskFullException.classify(new IOException("cannot open the base: " + e.getMessage(), e));
+                }
+                LOG.warn("the base cannot be opened, and will be rebuilt from the block files: {}", e.getMessage());
+                StoreFolder.deleteTree(folder.base());
+            }
+        }
+    }
+
+    /** The base as it is now, with one reference for the caller. Only the merging thread may ask. */
+    BaseView view() {
+        BaseView view = new BaseView(this, progress);
+        views.add(view);
+        return view;
+    }
+
+    /** Applies the next entry. The index is null for an abandoned block. */
+    void merge(Settled entry, @Nullable BlockIndex index) throws IOException {
+        Progress after = progress.after(entry);
+        try {
+            if (!writer.awaitCompactions()) {
+                // A compaction that failed is not tried again until the base is reopened.
+                writeFailed = db.getLongProperty("rocksdb.num-running-compactions") == 0
+                        && db.getLongProperty("rocksdb.background-errors") > 0;
+                throw new IOException("merges are waiting for compactions to catch up");
+            }
+            try {
+                writer.apply(entry, index, after);
+            } catch (BaseEntries.SinkException e) {
+                throw e.failure;
+            } catch (IOException e) {
+                throw files.failed(entry.block(), e);
+            }
+        } catch (RocksDBException e) {
+            writeFailed = true;
+            if (isCorruption(e)) {
+                markDamaged(e);
+            }
+            throw DiskFullException.classify(new IOException("cannot write the base: " + e.getMessage(), e));
+        }
+        progress = after;
+    }
+
+    /** After a failed write RocksDB may refuse all others, and the write may or may not have happened. */
+    boolean needsReopening() {
+        return writeFailed;
+    }
+
+    boolean isDamaged() {
+        return damaged.get();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Records a failed read, and returns what the reader should throw. */
+    DamagedDataException failed(RocksDBException cause) {
+        if (isDamage(cause) || (is(cause, Status.Code.IOError) && !mentions(cause, "Too many open files"))) {
+            markDamaged(cause);
+        }
+        return new DamagedDataException("cannot read the base: " + cause.getMessage(), cause);
+    }
+
+    /** Keeps the base open until {@link #leave}. It never waits: only closing takes the write lock. */
+    long enter() {
+        long stamp = closed ? 0 : inUse.tryReadLock();
+        if (stamp != 0 && !closed) {
+            return stamp;
+        }
+        if (stamp != 0) {
+            inUse.unlockRead(stamp);
+        }
+        throw new DamagedDataException("the base has been closed", null);
+    }
+
+    void leave(long stamp) {
+        inUse.unlockRead(stamp);
+    }
+
+    /** Frees a view whose last reference is gone, unless closing already has. */
+    void free(BaseView view) {
+        long stamp = inUse.tryReadLock();
+        if (stamp != 0) {
+            try {
+                if (views.remove(view)) {
+                    view.freeNatives();
+                }
+            } finally {
+                inUse.unlockRead(stamp);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        long stamp = inUse.writeLock();
+        try {
+            views.forEach(BaseView::freeNatives);
+            views.clear();
+            natives.close();
+        } finally {
+            inUse.unlockWrite(stamp);
+        }
+    }
+
+    private void markDamaged(RocksDBException cause) {
+        if (damaged.compareAndSet(false, true)) {
+            LOG.warn("the base is damaged, and will be rebuilt from the block files: {}", cause.getMessage());
+            onDamage.run();
+        }
+    }
+
+    /** Other I/O errors, such as a full disk or a lock that is held, say nothing about the stored bytes. */
+    private static boolean isDamage(RocksDBException failure) {
+        return !is(failure, Status.Code.IOError) || mentions(failure, "No such file");
+    }
+
+    private static boolean isCorruption(RocksDBException failure) {
+        return is(failure, Status.Code.Corruption) || mentions(failure, "No such file");
+    }
+
+    private static boolean is(RocksDBException failure, Status.Code code) {
+        return failure.getStatus() != null && failure.getStatus().getCode() == code;
+    }
+
+    private static boolean mentions(RocksDBException failure, String text) {
+        return String.valueOf(failure.getMessage()).contains(text);
+    }
+}

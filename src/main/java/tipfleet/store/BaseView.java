@@ -1,0 +1,167 @@
+package tipfleet.store;
+
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import tipfleet.blockfile.BlockFile;
+import tipfleet.blockfile.HistoryRun;
+import tipfleet.blockfile.Key;
+import tipfleet.chain.Settled;
+import tipfleet.ledger.Hash;
+
+/** The base as it stood after one entry. Later merges do not change it. Any thread that holds a reference may read. */
+final class BaseView implements AutoCloseable {
+    private final Base base;
+    private final Progress progress;
+    private final org.rocksdb.Snapshot snapshot;
+    private final ReadOptions options;
+    private final References references = new References();
+
+    /** Making an iterator costs more than a seek. There are at most as many as there have been threads reading. */
+    private final Queue<RocksIterator> idleIterators = new ConcurrentLinkedQueue<>();
+
+    BaseView(Base base, Progress progress) {
+        this.base = base;
+        this.progress = progress;
+        this.snapshot = base.db.getSnapshot();
+        this.options = new ReadOptions().setSnapshot(snapshot).setPrefixSameAsStart(true);
+    }
+
+    /** Receives a history's runs, newest first. */
+    @FunctionalInterface
+    interface RunVisitor {
+        /** Returns whether it wants more. */
+        boolean visit(long height, int keySuffix, ByteBuffer value);
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    /** Whether new snapshots may be built on it. */
+    boolean isSound() {
+        return !base.isDamaged() && !base.isClosed();
+    }
+
+    boolean isClosed() {
+        return base.isClosed();
+    }
+
+    @Nullable
+    Settled entry(Hash block) {
+        return record(BaseKeys.block(block));
+    }
+
+    @Nullable
+    Settled entry(long sequence) {
+        return record(BaseKeys.sequence(sequence));
+    }
+
+    /** The final block at that height. */
+    @Nullable
+    BlockFile block(long height) {
+        if (height < 0 || !progress.reaches(height)) {
+            return null;
+        }
+        int slot = (int) (height % base.readers.length());
+        BlockFile cached = base.readers.get(slot);
+        if (cached != null && cached.info().height() == height) {
+            return cached;
+        }
+        Settled entry = record(BaseKeys.height(height));
+        if (entry == null) {
+            return null;
+        }
+        BlockFile reader = base.files.reader(entry.block());
+        base.readers.set(slot, reader);
+        return reader;
+    }
+
+    /** An account's state, for {@link tipfleet.blockfile.Fields#getState}. */
+    @Nullable
+    ByteBuffer account(Key address) {
+        byte[] value = get(BaseKeys.account(address));
+        return value == null ? null : ByteBuffer.wrap(value);
+    }
+
+    /** A transaction's height and position. */
+    @Nullable
+    ByteBuffer transaction(Key hash) {
+        byte[] value = get(BaseKeys.transaction(hash));
+        return value == null ? null : ByteBuffer.wrap(value);
+    }
+
+    /** Visits the runs that hold an account's transactions before that position in the block at that height. */
+    void history(Key address, long height, int beforePosition, RunVisitor visitor) {
+        long stamp = base.enter();
+        RocksIterator iterator = idleIterators.poll();
+        if (iterator == null) {
+            iterator = base.db.newIterator(options);
+        }
+        try {
+            byte[] key = BaseKeys.history(address, height, HistoryRun.suffixBefore(beforePosition));
+            byte[] value = new byte[HistoryRun.LONGEST_VALUE_BYTES];
+            ByteBuffer fields = ByteBuffer.wrap(key);
+            for (iterator.seek(key); iterator.isValid(); iterator.next()) {
+                iterator.key(key);
+                long runHeight = ~fields.getLong(BaseKeys.PREFIX_BYTES);
+                int suffix = fields.getInt(BaseKeys.PREFIX_BYTES + Long.BYTES);
+                if (!visitor.visit(runHeight, suffix, ByteBuffer.wrap(value, 0, iterator.value(value)))) {
+                    return;
+                }
+            }
+            // An iterator that meets a damaged block just stops, which would read as the end of the history.
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw base.failed(e);
+        } finally {
+            idleIterators.add(iterator);
+            base.leave(stamp);
+        }
+    }
+
+    boolean tryRetain() {
+        return references.tryRetain();
+    }
+
+    @Override
+    public void close() {
+        if (references.release()) {
+            base.free(this);
+        }
+    }
+
+    /** Only {@link Base} calls this, once, while nothing reads. */
+    void freeNatives() {
+        idleIterators.forEach(RocksIterator::close);
+        options.close();
+        base.db.releaseSnapshot(snapshot);
+    }
+
+    private @Nullable Settled record(byte[] key) {
+        byte[] value = get(key);
+        if (value == null) {
+            return null;
+        }
+        Settled entry = SettledRecord.decode(value);
+        if (entry == null) {
+            throw base.failed(new RocksDBException("a settled record fails its checksum"));
+        }
+        return entry;
+    }
+
+    private byte @Nullable [] get(byte[] key) {
+        long stamp = base.enter();
+        try {
+            return base.db.get(options, key);
+        } catch (RocksDBException e) {
+            throw base.failed(e);
+        } finally {
+            base.leave(stamp);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.blockfile.BlockFile;
+import tipfleet.blockfile.DamagedFileException;
+import tipfleet.chain.BlockInfo;
+import tipfleet.ledger.Hash;
+import tipfleet.node.DurableFiles;
+
+/** The block files on disk, the markers of the unsettled ones, and which of them are known to be damaged. */
+final class BlockFiles implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BlockFiles.class);
+
+    private final StoreFolder folder;
+    private final OpenFiles open;
+    private final Runnable onDamage;
+    private final Map<Hash, BlockInfo> damaged = new ConcurrentHashMap<>();
+
+    BlockFiles(StoreFolder folder, int openFiles, Runnable onDamage) {
+        this.folder = folder;
+        this.open = new OpenFiles(folder, openFiles);
+        this.onDamage = onDamage;
+    }
+
+    BlockFile reader(BlockInfo block) {
+        Hash hash = block.hash();
+        return new BlockFile(block, (position, into) -> open.read(hash, position, into));
+    }
+
+    IndexedBlock index(BlockInfo block) throws IOException {
+        BlockFile file = reader(block);
+        return new IndexedBlock(file, file.loadIndex());
+    }
+
+    /** Opens the marked blocks. One whose import did not finish, or that cannot be opened, is dropped. */
+    List<IndexedBlock> loadUnsettled() throws IOException {
+        List<IndexedBlock> blocks = new ArrayList<>();
+        for (Path path : StoreFolder.list(folder.markers())) {
+            Marker marker = Marker.parse(path.getFileName().toString());
+            IndexedBlock block = marker == null ? null : load(marker);
+            if (block == null) {
+                Files.delete(path);
+            } else {
+                blocks.add(block);
+            }
+        }
+        return blocks;
+    }
+
+    /** Marks a block as unsettled. The marker is durable before the file is, so no crash leaves a file unlisted. */
+    void mark(BlockInfo block) throws IOException {
+        Files.write(folder.marker(block), new byte[0]);
+        DurableFiles.sync(folder.markers());
+    }
+
+    /** Needs no sync: a marker that comes back is removed again at the next start. */
+    void unmark(BlockInfo block) throws IOException {
+        Files.deleteIfExists(folder.marker(block));
+    }
+
+    /** Durably puts a verified file in place, over any older copy. */
+    void install(BlockInfo block, Path verified) throws IOException {
+        DurableFiles.createDirectories(folder.blockFolder(block.hash()));
+        DurableFiles.move(verified, folder.block(block.hash()));
+        open.forget(block.hash());
+        if (damaged.remove(block.hash()) != null) {
+            LOG.info("the file of block {} has been replaced", block);
+        }
+    }
+
+    void delete(BlockInfo block) throws IOException {
+        delete(block.hash());
+        unmark(block);
+    }
+
+    /** Checks a whole file against its digest, and records any damage. */
+    void verify(BlockInfo block) throws IOException {
+        try {
+            BlockFile.verify(folder.block(block.hash()), block);
+        } catch (IOException e) {
+            if (!isDamage(e)) {
+                throw e;
+            }
+            markDamaged(block, e);
+        }
+    }
+
+    /** Records a failed read, and returns what the reader should throw. */
+    DamagedDataException failed(BlockInfo block, IOException cause) {
+        if (isDamage(cause)) {
+            markDamaged(block, cause);
+        }
+        return new DamagedDataException("cannot read block " + block + ": " + cause, cause);
+    }
+
+    boolean isDamaged(Hash block) {
+        return damaged.containsKey(block);
+    }
+
+    /** Forgets damage to a block that turned out not to be stored. */
+    void dismiss(BlockInfo block) {
+        damaged.remove(block.hash(), block);
+    }
+
+    List<BlockInfo> damaged() {
+        return damaged.values().stream()
+                .sorted(Comparator.comparingLong(BlockInfo::height).thenComparing(BlockInfo::hash))
+                .toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        open.close();
+    }
+
+    private @Nullable IndexedBlock load(Marker marker) throws IOException {
+        try {
+            BlockInfo block = BlockFile.describe(folder.block(marker.hash()), marker.hash(), marker.digest());
+            if (block.sizeBytes() != marker.sizeBytes()) {
+                throw new DamagedFileException("the file has " + block.sizeBytes() + " bytes");
+            }
+            // A process that was killed may have renamed the file without syncing its folder.
+            DurableFiles.sync(folder.blockFolder(block.hash()));
+            return index(block);
+        } catch (DamagedFileException | NoSuchFileException e) {
+            LOG.warn("dropping block {}, to be fetched again: {}", marker.hash(), e.toString());
+            delete(marker.hash());
+            return null;
+        }
+    }
+
+    private void delete(Hash block) throws IOException {
+        Files.deleteIfExists(folder.block(block));
+        open.forget(block);
+        damaged.remove(block);
+    }
+
+    private void markDamaged(BlockInfo block, IOException cause) {
+        if (damaged.putIfAbsent(block.hash(), block) == null) {
+            LOG.warn("the file of block {} is damaged and must be fetched again: {}", block, cause.toString());
+            onDamage.run();
+        }
+    }
+
+    /** An interrupt, or a failure to open such as too many open files, says nothing about the bytes. */
+    private static boolean isDamage(IOException failure) {
+        return failure instanceof NoSuchFileException
+                || !(failure instanceof FileSystemException || failure instanceof ClosedChannelException);
+    }
+}

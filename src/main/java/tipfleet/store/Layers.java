@@ -1,0 +1,200 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.blockfile.BlockFile;
+import tipfleet.blockfile.Fields;
+import tipfleet.blockfile.HistoryRun;
+import tipfleet.blockfile.Key;
+import tipfleet.chain.Settled;
+import tipfleet.ledger.Account;
+import tipfleet.ledger.Address;
+import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Bytes;
+import tipfleet.ledger.Hash;
+
+/**
+ * One chain of unsettled blocks over one view of the base. A read tries the blocks from the newest down, then the base.
+ *
+ * <pre>
+ * base (heights ..7) - 8 - 9 - 10      the layers of block 10
+ *                       \- 9'          a fork shares the base and block 8
+ * </pre>
+ */
+final class Layers {
+    /** A position after every transaction of any block. */
+    private static final int END = Integer.MAX_VALUE;
+
+    private final BlockHeader header;
+    private final IndexedBlock[] newestFirst;
+    private final BaseView base;
+    private final BlockFiles files;
+
+    Layers(BlockHeader header, List<IndexedBlock> newestFirst, BaseView base, BlockFiles files) {
+        this.header = header;
+        this.newestFirst = newestFirst.toArray(IndexedBlock[]::new);
+        this.base = base;
+        this.files = files;
+    }
+
+    BlockHeader header() {
+        return header;
+    }
+
+    BaseView base() {
+        return base;
+    }
+
+    @Nullable
+    BlockFile block(long height) {
+        if (height < 0 || height > header.height()) {
+            return null;
+        }
+        long depth = header.height() - height;
+        return depth < newestFirst.length ? newestFirst[(int) depth].file() : base.block(height);
+    }
+
+    @Nullable
+    BlockHeader block(Hash hash) {
+        for (IndexedBlock block : newestFirst) {
+            if (block.info().hash().equals(hash)) {
+                return block.info().header();
+            }
+        }
+        Settled entry = base.entry(hash);
+        return entry == null || entry.abandoned() ? null : entry.block().header();
+    }
+
+    Bytes ethereum(BlockHeader block) {
+        BlockFile file = onChain(block);
+        try {
+            return file.ethereum();
+        } catch (IOException e) {
+            throw files.failed(file.info(), e);
+        }
+    }
+
+    List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit) {
+        BlockFile file = onChain(block);
+        try {
+            return file.transactions(firstIndex, limit, StoredTransaction::new);
+        } catch (IOException e) {
+            throw files.failed(file.info(), e);
+        }
+    }
+
+    @Nullable
+    StoredTransaction transaction(Hash hash) {
+        Key key = Key.of(hash);
+        for (IndexedBlock block : newestFirst) {
+            try {
+                ByteBuffer position = block.index().transaction(key);
+                if (position != null) {
+                    return block.file().transaction(position.getInt(), StoredTransaction::new);
+                }
+            } catch (IOException e) {
+                throw files.failed(block.info(), e);
+            }
+        }
+        ByteBuffer place = base.transaction(key);
+        if (place == null) {
+            return null;
+        }
+        BlockFile file = existing(place.getLong());
+        try {
+            return file.transaction(place.getInt(), StoredTransaction::new);
+        } catch (IOException e) {
+            throw files.failed(file.info(), e);
+        }
+    }
+
+    /** The height must not be below the base's top. */
+    Account account(Address address, long height) {
+        Key key = Key.of(address);
+        for (int i = firstAtOrBelow(height); i < newestFirst.length; i++) {
+            try {
+                ByteBuffer state = newestFirst[i].index().account(key);
+                if (state != null) {
+                    return Fields.getState(state, address);
+                }
+            } catch (IOException e) {
+                throw files.failed(newestFirst[i].info(), e);
+            }
+        }
+        ByteBuffer state = base.account(key);
+        return state == null ? Account.unknown(address) : Fields.getState(state, address);
+    }
+
+    List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
+        List<StoredTransaction> page = new ArrayList<>();
+        if (limit <= 0 || beforeHeight < 0) {
+            return page;
+        }
+        Key key = Key.of(address);
+        int boundary = position(beforeHeight, beforeIndex);
+        for (int i = firstAtOrBelow(beforeHeight); i < newestFirst.length; i++) {
+            BlockFile file = newestFirst[i].file();
+            int before = file.info().height() == beforeHeight ? boundary : END;
+            try {
+                if (!newestFirst[i].index().history(key, before, collector(file, page, limit))) {
+                    return page;
+                }
+            } catch (IOException e) {
+                throw files.failed(file.info(), e);
+            }
+        }
+        base.history(key, beforeHeight, boundary, (height, suffix, run) -> {
+            BlockFile file = existing(height);
+            try {
+                return HistoryRun.visit(
+                        suffix, run, height == beforeHeight ? boundary : END, collector(file, page, limit));
+            } catch (IOException e) {
+                throw files.failed(file.info(), e);
+            }
+        });
+        return page;
+    }
+
+    private static HistoryRun.Visitor collector(BlockFile file, List<StoredTransaction> page, int limit) {
+        return position -> {
+            page.add(file.transaction(position, StoredTransaction::new));
+            return page.size() < limit;
+        };
+    }
+
+    /** Indexes name transactions by their position in the file, which rises with their index in the block. */
+    private int position(long height, int index) {
+        BlockFile file = block(height);
+        if (file == null || index >= file.info().header().transactionCount()) {
+            return END;
+        }
+        try {
+            return file.position(index);
+        } catch (IOException e) {
+            throw files.failed(file.info(), e);
+        }
+    }
+
+    private int firstAtOrBelow(long height) {
+        return height < 0 ? newestFirst.length : Math.clamp(header.height() - height, 0, newestFirst.length);
+    }
+
+    private BlockFile existing(long height) {
+        BlockFile file = block(height);
+        if (file == null) {
+            throw new IllegalArgumentException("the chain of " + header + " has no block at height " + height);
+        }
+        return file;
+    }
+
+    private BlockFile onChain(BlockHeader block) {
+        BlockFile file = existing(block.height());
+        if (!file.info().hash().equals(block.hash())) {
+            throw new IllegalArgumentException("block " + block + " is not on the chain of " + header);
+        }
+        return file;
+    }
+}

@@ -1,0 +1,46 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Settled;
+
+/** Finds damage that no query has met yet. Each pass goes from the newest block to the oldest. */
+final class Scrubber {
+    private final Shelf shelf;
+    private final Settler settler;
+    private final BlockFiles files;
+    private final Deque<BlockInfo> unsettledLeft = new ArrayDeque<>();
+    private long settledLeft;
+
+    Scrubber(Shelf shelf, Settler settler, BlockFiles files) {
+        this.shelf = shelf;
+        this.settler = settler;
+        this.files = files;
+    }
+
+    /** Verifies the next block's file, and returns its size. */
+    synchronized long step() throws IOException {
+        BlockInfo block = next();
+        if (block == null || !block.equals(shelf.info(block.hash()))) {
+            return 0;
+        }
+        files.verify(block);
+        return block.sizeBytes();
+    }
+
+    private @Nullable BlockInfo next() throws IOException {
+        if (unsettledLeft.isEmpty() && settledLeft == 0) {
+            Holdings holdings = shelf.holdings();
+            unsettledLeft.addAll(holdings.unsettledBlocks());
+            settledLeft = holdings.progress().count();
+        }
+        if (!unsettledLeft.isEmpty() || settledLeft == 0) {
+            return unsettledLeft.pollLast();
+        }
+        Settled entry = settler.read(--settledLeft);
+        return entry == null ? null : entry.block();
+    }
+}

@@ -1,0 +1,141 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Settled;
+import tipfleet.ledger.Hash;
+
+/**
+ * Keeps the {@link Holdings} in step with the files on disk. Changes take this object's lock, so adding, settling and
+ * discarding the same block cannot interleave; reads take none.
+ */
+final class Shelf {
+    private final BlockFiles files;
+
+    /** Guards only the swap of {@link #holdings}, so that it is never held across I/O. */
+    private final Object swap = new Object();
+
+    private volatile Holdings holdings;
+
+    Shelf(BlockFiles files) throws IOException {
+        this.files = files;
+        Map<Hash, IndexedBlock> unsettled = new HashMap<>();
+        files.loadUnsettled().forEach(block -> unsettled.put(block.info().hash(), block));
+        holdings = new Holdings(null, null, unsettled);
+    }
+
+    Holdings holdings() {
+        return holdings;
+    }
+
+    void begin(Hash origin) {
+        change(now -> now.withOrigin(origin));
+    }
+
+    /** Durably stores a verified file. */
+    synchronized void add(BlockInfo block, Path verified) throws IOException {
+        Settled settled = settled(block.hash());
+        if (settled != null) {
+            if (!settled.block().equals(block)) {
+                throw new IllegalArgumentException("block " + block + " is settled with other content");
+            }
+            files.install(block, verified);
+            return;
+        }
+        IndexedBlock earlier = holdings.unsettled().get(block.hash());
+        if (earlier != null && !earlier.info().equals(block)) {
+            discard(block.hash(), _ -> true);
+        }
+        files.mark(block);
+        files.install(block, verified);
+        IndexedBlock indexed = files.index(block);
+        change(now -> now.with(indexed));
+    }
+
+    /** Deletes an unsettled block, if that is still allowed once the lock is held. */
+    synchronized void discard(Hash hash, Predicate<BlockInfo> allowed) throws IOException {
+        IndexedBlock block = holdings.unsettled().get(hash);
+        if (block != null && allowed.test(block.info())) {
+            change(now -> now.without(hash));
+            files.delete(block.info());
+        }
+    }
+
+    /** Takes over the reference to a new view of the base, which contains the given blocks. */
+    synchronized void advance(@Nullable BaseView view, List<BlockInfo> settled) throws IOException {
+        Holdings before = holdings;
+        change(now -> {
+            Holdings next = now.withBase(view);
+            for (BlockInfo block : settled) {
+                next = next.without(block.hash());
+            }
+            return next;
+        });
+        if (before.base() != null) {
+            before.base().close();
+        }
+        for (BlockInfo block : settled) {
+            IndexedBlock marked = before.unsettled().get(block.hash());
+            if (marked != null) {
+                files.unmark(marked.info());
+            }
+        }
+    }
+
+    /** Any stored block, damaged or not. */
+    @Nullable
+    BlockInfo info(Hash hash) {
+        IndexedBlock block = holdings.unsettled().get(hash);
+        if (block != null) {
+            return block.info();
+        }
+        Settled entry = settled(hash);
+        return entry == null ? null : entry.block();
+    }
+
+    /** The block's layers, with a reference to their view of the base; or null. */
+    @Nullable
+    Layers layers(Hash hash, long keepHeight) {
+        while (true) {
+            Holdings now = holdings;
+            BaseView base = now.base();
+            List<IndexedBlock> chain = now.chain(hash, files);
+            BlockInfo top = now.progress().topBlock();
+            BlockInfo block =
+                    chain == null || chain.isEmpty() ? top : chain.getFirst().info();
+            if (base == null || chain == null || block == null || (top != null && top.height() > keepHeight)) {
+                return null;
+            }
+            if (base.tryRetain()) {
+                return new Layers(block.header(), chain, base, files);
+            }
+        }
+    }
+
+    /** Null also when the base cannot say; the damage is then on record, and rebuilding it will sort the block out. */
+    private @Nullable Settled settled(Hash hash) {
+        for (BaseView base = holdings.base(); base != null; base = holdings.base()) {
+            if (base.tryRetain()) {
+                try (BaseView view = base) {
+                    return view.entry(hash);
+                } catch (DamagedDataException e) {
+                    return null;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void change(UnaryOperator<Holdings> change) {
+        synchronized (swap) {
+            holdings = change.apply(holdings);
+        }
+    }
+}

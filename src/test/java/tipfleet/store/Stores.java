@@ -1,0 +1,85 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import tipfleet.blockfile.EncodedBlock;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Settled;
+import tipfleet.ledger.Block;
+import tipfleet.ledger.Hash;
+
+/** What a replica does to its store, and what a bad disk does. */
+public final class Stores {
+    public static final Hash ORIGIN = new Hash(7, 7, 7, 7);
+
+    /** Blocks over 8 KB are ingested, and almost every read has to open its file again. */
+    static final StoreSettings TINY = new StoreSettings(64 << 10, 64 << 10, 3, 0);
+
+    private Stores() {}
+
+    public static BlockStore open(Path data) throws IOException {
+        return open(data, () -> {});
+    }
+
+    static BlockStore open(Path data, Runnable onDamage) throws IOException {
+        BlockStore store = BlockStore.open(data, TINY, onDamage);
+        store.begin(ORIGIN);
+        recover(store);
+        return store;
+    }
+
+    static void recover(BlockStore store) throws IOException {
+        for (int steps = 0; store.recover(); steps++) {
+            if (steps > 10_000) {
+                throw new AssertionError("recovery does not end");
+            }
+        }
+    }
+
+    public static BlockInfo add(BlockStore store, Block block) throws IOException {
+        EncodedBlock encoded = EncodedBlock.of(block);
+        Path staged = store.stagingPath(encoded.info());
+        encoded.writeTo(staged);
+        store.add(encoded.info(), staged);
+        return encoded.info();
+    }
+
+    public static void addAndSettle(BlockStore store, Block block, boolean abandoned) throws IOException {
+        store.settle(new Settled(store.settledCount(), add(store, block), abandoned));
+    }
+
+    public static void flipBit(Path file, long position) throws IOException {
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+            open.seek(position);
+            int original = open.read();
+            open.seek(position);
+            open.write(original ^ 0x10);
+        }
+    }
+
+    static void truncate(Path file, long length) throws IOException {
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+            open.setLength(length);
+        }
+    }
+
+    /** Copies over whatever is there. A file that a compaction deletes meanwhile is left out. */
+    static void copy(Path from, Path to) throws IOException {
+        try {
+            if (!Files.isDirectory(from)) {
+                Files.copy(from, to, StandardCopyOption.REPLACE_EXISTING);
+                return;
+            }
+        } catch (NoSuchFileException e) {
+            return;
+        }
+        Files.createDirectories(to);
+        for (Path entry : StoreFolder.list(from)) {
+            copy(entry, to.resolve(entry.getFileName()));
+        }
+    }
+}
