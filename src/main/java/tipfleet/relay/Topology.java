@@ -68,9 +68,7 @@ public final class Topology {
             plan.put(id, new Sources(peers, old));
         });
         for (Peer feed : feeds) {
-            plan.put(
-                    feed.id(),
-                    new Sources(List.of(), nearFeed.stream().filter(serves).toList()));
+            plan.put(feed.id(), new Sources(List.of(), nearFeed));
         }
         return plan;
     }

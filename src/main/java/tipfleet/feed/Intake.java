@@ -1,0 +1,124 @@
+package tipfleet.feed;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.blockfile.EncodedBlock;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Verdict;
+import tipfleet.net.ApiException;
+import tipfleet.publish.Receipt;
+import tipfleet.relay.Relay;
+
+/** Takes an encoded block into the fleet: checks it against history, stores it, offers it and registers it. */
+final class Intake {
+    private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
+
+    private final Registrar registrar;
+    private final History history;
+    private final Spool spool;
+    private final Relay relay;
+
+    Intake(Registrar registrar, History history, Spool spool, Relay relay) {
+        this.registrar = registrar;
+        this.history = history;
+        this.spool = spool;
+        this.relay = relay;
+    }
+
+    /** Returns {@code TIP} for a block that was settled before, or throws the {@link ApiException} to answer with. */
+    Receipt.Status accept(EncodedBlock encoded) throws InterruptedException {
+        BlockInfo block = encoded.info();
+        if (isSettled(block, registrar.awaitChain())) {
+            return Receipt.Status.TIP;
+        }
+        Verdict verdict = storeAndRegister(encoded);
+        if (!accepts(verdict)) {
+            Chain chain = registrar.awaitChain();
+            spool.sweep(chain);
+            throw refusal(verdict, block, chain);
+        }
+        return Receipt.Status.ACCEPTED;
+    }
+
+    /** Also refuses a hash that names other content, however old. */
+    private boolean isSettled(BlockInfo block, Chain chain) throws InterruptedException {
+        BlockInfo remembered = chain.known(block.hash());
+        boolean forgetsSome = chain.settledCount() > chain.recentSettled().size();
+        Optional<BlockInfo> earlier = remembered == null && forgetsSome
+                ? history.find(block.hash(), registrar.replicas())
+                : Optional.ofNullable(remembered);
+        if (earlier.isPresent() && !earlier.get().equals(block)) {
+            throw refusal(Verdict.CONFLICTING_BLOCK, block, chain);
+        }
+        // A replica may still have a block that was never served and that the coordinator has dropped. That one hangs
+        // from the tree, as no settled block does, and must be registered again.
+        Chain.Root root = chain.root();
+        boolean hangsFromTree = chain.find(block.parent()) != null
+                || (root != null && root.hash().equals(block.parent()));
+        return earlier.isPresent() && !hangsFromTree;
+    }
+
+    private Verdict storeAndRegister(EncodedBlock encoded) throws InterruptedException {
+        BlockInfo block = encoded.info();
+        boolean had = spool.has(block.digest());
+        try {
+            spool.put(encoded);
+        } catch (IOException e) {
+            throw diskFailure(block, e);
+        }
+        boolean mayBeRegistered = true;
+        try {
+            // Replicas ask for the bytes the moment they hear of the block, so the offer comes first.
+            if (!had) {
+                relay.seed(block, encoded.chunks(), spool.path(block.digest()));
+            }
+            Verdict verdict = registrar.register(block);
+            mayBeRegistered = accepts(verdict);
+            return verdict;
+        } catch (IOException e) {
+            throw diskFailure(block, e);
+        } finally {
+            spool.release(block.digest(), mayBeRegistered);
+        }
+    }
+
+    private static boolean accepts(Verdict verdict) {
+        return verdict == Verdict.REGISTERED || verdict == Verdict.KNOWN;
+    }
+
+    private static ApiException diskFailure(BlockInfo block, IOException cause) {
+        LOG.error("cannot store block {}: {}", block, cause.toString());
+        return new ApiException(503, "feed_disk", "the feed cannot write to its disk (" + cause + "); retry");
+    }
+
+    private static ApiException refusal(Verdict verdict, BlockInfo block, Chain chain) {
+        return switch (verdict) {
+            case REGISTERED, KNOWN -> throw new IllegalArgumentException(verdict + " is no refusal");
+            case WRONG_HEIGHT ->
+                ApiException.badRequest(
+                        "height: " + block.height() + " is not one above the height of the parent, " + block.parent());
+            case UNKNOWN_PARENT ->
+                new ApiException(
+                        409, "unknown_parent", "the parent " + block.parent() + " is not known; publish it first");
+            case CONFLICTING_BLOCK ->
+                new ApiException(
+                        409,
+                        "conflicting_block",
+                        "the hash " + block.hash() + " already names a block with other content");
+            case FORK_TOO_DEEP ->
+                new ApiException(
+                        409,
+                        "fork_too_deep",
+                        "block %s does not descend from the blocks that are final, up to height %d"
+                                .formatted(block, ChainViews.finalHeight(chain)));
+            case TOO_FAR_AHEAD ->
+                new ApiException(
+                        429,
+                        "too_far_ahead",
+                        "block " + block + " is too far ahead of the tip; retry once the tip moves");
+        };
+    }
+}

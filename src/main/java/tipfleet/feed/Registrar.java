@@ -1,0 +1,194 @@
+package tipfleet.feed;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.chain.ChainUpdate;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Verdict;
+import tipfleet.net.ApiException;
+import tipfleet.net.Link;
+import tipfleet.net.LinkHandler;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.ToFeed;
+
+/**
+ * The feed's end of its links to the coordinator: follows the leader, keeps a copy of the chain, and registers blocks.
+ * The links' event loop writes its state and requests wait on it, all under one lock that is never held for I/O.
+ */
+final class Registrar implements LinkHandler<ToFeed, FromFeed> {
+    /** Long enough to sit out an election, so that publishers do not see one. */
+    static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    private static final class Registration {
+        final BlockInfo block;
+
+        @Nullable
+        Verdict verdict;
+
+        Registration(BlockInfo block) {
+            this.block = block;
+        }
+    }
+
+    private final Peer self;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition news = lock.newCondition();
+    private final Map<Link<FromFeed>, Long> claimedTerms = new HashMap<>();
+    private final List<Registration> pending = new ArrayList<>();
+    private @Nullable Link<FromFeed> leader;
+    private long chainTerm;
+    private volatile Chain chain = Chain.EMPTY;
+
+    /** The chain, while it comes from the node that is believed to lead. */
+    private volatile @Nullable Chain current;
+
+    private volatile List<Peer> replicas = List.of();
+
+    Registrar(Peer self) {
+        this.self = self;
+    }
+
+    @Nullable
+    Chain current() {
+        return current;
+    }
+
+    /** The last chain heard of, which is old while the coordinator is away. */
+    Chain latest() {
+        return chain;
+    }
+
+    /** The replicas to ask about blocks that the chain no longer remembers. */
+    List<Peer> replicas() {
+        return replicas;
+    }
+
+    Chain awaitChain() throws InterruptedException {
+        return orAway(await(PATIENCE, Function.identity()));
+    }
+
+    /** Returns the committed verdict. If this throws, the block may or may not be registered. */
+    Verdict register(BlockInfo block) throws InterruptedException {
+        Registration registration = new Registration(block);
+        locked(() -> {
+            pending.add(registration);
+            if (leader != null) {
+                leader.send(new FromFeed.Register(block));
+            }
+        });
+        try {
+            return orAway(await(PATIENCE, _ -> registration.verdict));
+        } finally {
+            locked(() -> pending.remove(registration));
+        }
+    }
+
+    /** Waits until the current chain gives an answer other than null, and returns null if none does in time. */
+    <T> @Nullable T await(Duration timeout, Function<Chain, @Nullable T> question) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        lock.lock();
+        try {
+            while (true) {
+                T answer = current == null ? null : question.apply(chain);
+                if (answer != null || !news.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                    return answer;
+                }
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void opened(Link<FromFeed> link) {}
+
+    @Override
+    public void received(Link<FromFeed> link, ToFeed message) {
+        locked(() -> {
+            if (message instanceof ToFeed.Leading || link.equals(leader)) {
+                heed(link, message);
+                news.signalAll();
+            }
+        });
+    }
+
+    @Override
+    public void closed(Link<FromFeed> link) {
+        locked(() -> {
+            claimedTerms.remove(link);
+            if (link.equals(leader)) {
+                follow(newestClaim());
+            }
+        });
+    }
+
+    private void heed(Link<FromFeed> link, ToFeed message) {
+        switch (message) {
+            case ToFeed.Leading leading -> {
+                claimedTerms.put(link, leading.term());
+                if (link.equals(newestClaim())) {
+                    follow(link);
+                }
+            }
+            case ToFeed.ChainChanged changed -> apply(changed.term(), changed.update());
+            case ToFeed.Judged judged ->
+                pending.stream()
+                        .filter(registration ->
+                                registration.verdict == null && registration.block.equals(judged.block()))
+                        .forEach(registration -> registration.verdict = judged.verdict());
+            case ToFeed.AskPeers peers -> replicas = peers.sources().serving();
+        }
+    }
+
+    /** A node that led in an earlier term may not know that it is deposed, and its chain may be old. */
+    private void apply(long term, ChainUpdate update) {
+        if (term >= chainTerm || update.toVersion() >= chain.version()) {
+            chainTerm = Math.max(chainTerm, term);
+            Chain updated = update.applyTo(latest());
+            chain = updated;
+            current = updated.version() >= update.toVersion() ? updated : null;
+        }
+    }
+
+    private @Nullable Link<FromFeed> newestClaim() {
+        return claimedTerms.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .orElse(null);
+    }
+
+    private void follow(@Nullable Link<FromFeed> link) {
+        leader = link;
+        current = null;
+        if (link != null) {
+            link.send(new FromFeed.Subscribe(self));
+            pending.forEach(registration -> link.send(new FromFeed.Register(registration.block)));
+        }
+    }
+
+    private void locked(Runnable change) {
+        lock.lock();
+        try {
+            change.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static <T> T orAway(@Nullable T answer) {
+        if (answer == null) {
+            throw new ApiException(503, "coordinator_away", "the feed cannot reach a coordinator that leads; retry");
+        }
+        return answer;
+    }
+}
