@@ -1,7 +1,6 @@
 package tipfleet.ethereum;
 
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tipfleet.ledger.Bytes;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -13,7 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param header the fields of {@code eth_getBlockByHash} other than {@link #DERIVED}; a missing node has none
  */
-public record BlockExtras(@Nullable String chainId, JsonNode header) {
+public record BlockExtras(JsonNode chainId, JsonNode header) {
     /** Fields that are always answered from the ledger's own, so that REST and JSON-RPC cannot disagree. */
     public static final Set<String> DERIVED = Set.of("number", "hash", "parentHash", "timestamp", "transactions");
 
@@ -21,16 +20,16 @@ public record BlockExtras(@Nullable String chainId, JsonNode header) {
         ObjectNode header = block.objectNode().setAll(block).remove(DERIVED);
         // Not part of the block: nodes differ on whether they report it, and a block's content must not.
         header.remove("totalDifficulty");
-        return new BlockExtras(Quantity.format(chainId), header);
+        return new BlockExtras(header.stringNode(Quantity.format(chainId)), header);
     }
 
     public static BlockExtras read(Bytes member) {
         JsonNode json = JsonMapper.shared().readTree(member.array());
-        return new BlockExtras(json.path("chainId").stringValue(null), json.path("header"));
+        return new BlockExtras(json.path("chainId"), json.path("header"));
     }
 
     public Bytes toBytes() {
-        ObjectNode json = JsonMapper.shared().createObjectNode().put("chainId", chainId);
+        ObjectNode json = JsonMapper.shared().createObjectNode().set("chainId", chainId);
         return Bytes.wrap(JsonMapper.shared().writeValueAsBytes(json.set("header", header)));
     }
 }

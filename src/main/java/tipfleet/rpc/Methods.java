@@ -59,9 +59,9 @@ final class Methods {
 
     private BigInteger chainId(JsonNode params) {
         Params.requireNone(params);
-        String published = BlockExtras.read(chain.member(chain.tip())).chainId();
+        JsonNode published = BlockExtras.read(chain.member(chain.tip())).chainId();
         try {
-            return published == null ? PRIVATE_CHAIN_ID : Quantity.parse(published);
+            return Params.isAbsent(published) ? PRIVATE_CHAIN_ID : Quantity.parse(Params.text(published));
         } catch (IllegalArgumentException e) {
             throw new RpcException(UNAVAILABLE, "the tip was published with a malformed chainId: " + e.getMessage());
         }
