@@ -27,6 +27,14 @@ public final class Payments {
         return (long) sequence << Integer.SIZE | row;
     }
 
+    public static int sequenceOf(long id) {
+        return (int) (id >>> Integer.SIZE);
+    }
+
+    public static int rowOf(long id) {
+        return (int) id;
+    }
+
     void add(long id, int sender, int recipient, int valueUnits, int nonce, boolean succeeded) {
         ids[size] = id;
         senders[size] = sender;
