@@ -13,7 +13,7 @@ public sealed interface Query {
     /** The path, with its query string. */
     String path();
 
-    /** A replica's {@code next}, whose text is opaque, with the place of the last item that came with it. */
+    /** A replica's cursor, whose text is opaque, with the place of the last item that came with it. */
     record Cursor(String text, ModelBlock block, int row) {}
 
     /** A query whose answer is a page of transactions. */

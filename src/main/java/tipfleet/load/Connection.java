@@ -1,0 +1,116 @@
+package tipfleet.load;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.net.Transport;
+import tipfleet.record.RecordClock;
+import tipfleet.record.Reply;
+
+/** A kept-alive connection to a replica, which carries one exchange at a time. */
+final class Connection extends ChannelInboundHandlerAdapter {
+    static final int MAX_BODY_BYTES = 1 << 20;
+
+    private final Target target;
+    private final Consumer<Throwable> bugs;
+    private final Channel channel;
+    private @Nullable Exchange current;
+
+    /** Begins to connect. Call {@link #send} before returning to the loop. */
+    Connection(Target target, EventLoop loop, Consumer<Throwable> bugs) {
+        this.target = target;
+        this.bugs = bugs;
+        channel = Transport.client(
+                        loop,
+                        created -> created.pipeline()
+                                .addLast(
+                                        new HttpResponseDecoder(
+                                                new HttpDecoderConfig().setMaxChunkSize(MAX_BODY_BYTES)),
+                                        new HttpObjectAggregator(MAX_BODY_BYTES),
+                                        this))
+                .connect(target.address())
+                .channel();
+        // Deferred, so that a connection which fails at once does not end its exchange inside the caller.
+        channel.closeFuture().addListener(closed -> loop.execute(this::closed));
+    }
+
+    void send(Exchange exchange) {
+        current = exchange;
+        if (channel.isActive()) {
+            write(exchange);
+        }
+    }
+
+    /** Gives up on the exchange, if it is this connection's. Its response may yet come, so the connection goes too. */
+    void abandon(Exchange exchange, long nowMicros) {
+        if (exchange.equals(current)) {
+            current = null;
+            channel.close();
+            exchange.end(Reply.None.TIMED_OUT, nowMicros);
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        if (current != null) {
+            write(current);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        long nowMicros = RecordClock.nowMicros();
+        var response = (FullHttpResponse) message;
+        try {
+            Exchange exchange = current;
+            if (exchange == null || response.decoderResult().isFailure()) {
+                channel.close();
+                return;
+            }
+            current = null;
+            if (HttpUtil.isKeepAlive(response)) {
+                target.release(this);
+            } else {
+                channel.close();
+            }
+            exchange.end(response, nowMicros);
+        } catch (RuntimeException | Error e) {
+            bugs.accept(e);
+        } finally {
+            response.release();
+        }
+    }
+
+    /** A reset, or a response cut short: the exchange ends when the channel has closed. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        channel.close();
+    }
+
+    private void write(Exchange exchange) {
+        byte[] ending = target.requestEnding();
+        ByteBuf request = channel.alloc().ioBuffer("GET ".length() + exchange.path.length() + ending.length);
+        request.writeCharSequence("GET ", StandardCharsets.US_ASCII);
+        request.writeBytes(exchange.path.getBytes(StandardCharsets.US_ASCII));
+        channel.writeAndFlush(request.writeBytes(ending), channel.voidPromise());
+    }
+
+    private void closed() {
+        target.forget(this);
+        Exchange exchange = current;
+        current = null;
+        if (exchange != null) {
+            exchange.end(Reply.None.CONNECTION_FAILED, RecordClock.nowMicros());
+        }
+    }
+}

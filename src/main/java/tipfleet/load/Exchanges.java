@@ -1,0 +1,43 @@
+package tipfleet.load;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Sends a thread's exchanges and times them. All wait equally long, so two queues do the work of a timer each. */
+final class Exchanges {
+    private final long hedgeMicros;
+    private final long timeoutMicros;
+    private final Deque<Exchange> young = new ArrayDeque<>();
+    private final Deque<Exchange> slow = new ArrayDeque<>();
+
+    Exchanges(Patience patience) {
+        hedgeMicros = patience.hedge().toNanos() / 1000;
+        timeoutMicros = patience.attempt().toNanos() / 1000;
+    }
+
+    void send(Exchange exchange) {
+        young.add(exchange);
+        exchange.target.send(exchange);
+    }
+
+    void sweep(long nowMicros) {
+        while (isDone(young, nowMicros - hedgeMicros)) {
+            Exchange exchange = young.remove();
+            if (!exchange.hasEnded()) {
+                slow.add(exchange);
+                exchange.slow(nowMicros);
+            }
+        }
+        while (isDone(slow, nowMicros - timeoutMicros)) {
+            Exchange exchange = slow.remove();
+            if (!exchange.hasEnded()) {
+                exchange.target.abandon(exchange, nowMicros);
+            }
+        }
+    }
+
+    private static boolean isDone(Deque<Exchange> queue, long sentByMicros) {
+        Exchange oldest = queue.peek();
+        return oldest != null && (oldest.hasEnded() || oldest.sentMicros <= sentByMicros);
+    }
+}

@@ -1,0 +1,42 @@
+package tipfleet.load;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's run.
+ *
+ * @param seed of the schedule and the keys; clients that run together need different ones
+ * @param start when the measured time begins, or null for right after the warm-up
+ */
+public record LoadSettings(
+        List<URI> replicas,
+        Workload workload,
+        long seed,
+        int threads,
+        Patience patience,
+        @Nullable Instant start,
+        @Nullable Recording recording) {
+    private static final int MAX_THREADS = 256;
+
+    /**
+     * Asks for every attempt to be written to a record for {@code tipfleet check}.
+     *
+     * @param chains how many chains of reads to run beside the schedule; each hops over all replicas, ready or not
+     */
+    public record Recording(Path directory, String host, Duration clockError, int chains) {}
+
+    public LoadSettings {
+        if (replicas.isEmpty()) {
+            throw new IllegalArgumentException("there is no replica to query");
+        }
+        if (threads < 1 || threads > MAX_THREADS) {
+            throw new IllegalArgumentException("the number of threads must be from 1 to " + MAX_THREADS);
+        }
+        replicas = List.copyOf(replicas);
+    }
+}

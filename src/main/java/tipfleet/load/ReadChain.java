@@ -1,0 +1,85 @@
+package tipfleet.load;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.List;
+import tipfleet.model.Query;
+import tipfleet.record.Attempt;
+import tipfleet.record.RecordClock;
+import tipfleet.record.Reply;
+
+/**
+ * Reads the tip from one replica after another, ready or not, each read sent only once the one before has ended. That
+ * order needs no clock, and puts to the test the very replicas that a balancer avoids. The reads go in rounds, to keep
+ * the record small, and are no part of the measured waits.
+ */
+final class ReadChain {
+    private static final int READS_PER_ROUND = 4;
+    private static final Query TIP = new Query.Tip();
+
+    private final int number;
+    private final List<Target> targets;
+    private final Exchanges exchanges;
+    private final Judge judge;
+    private int nextTarget;
+    private int readsLeft;
+
+    ReadChain(int number, List<Target> targets, Exchanges exchanges, Judge judge) {
+        this.number = number;
+        this.targets = targets;
+        this.exchanges = exchanges;
+        this.judge = judge;
+        nextTarget = number % targets.size();
+    }
+
+    void beginRoundIfIdle() {
+        if (readsLeft == 0) {
+            readsLeft = READS_PER_ROUND + 1;
+            readNext();
+        }
+    }
+
+    private void readNext() {
+        while (--readsLeft > 0) {
+            Target target = targets.get(nextTarget);
+            nextTarget = (nextTarget + 1) % targets.size();
+            if (target.hasRoom()) {
+                exchanges.send(new Read(target));
+                return;
+            }
+        }
+    }
+
+    private final class Read extends Exchange {
+        private final Judge.Question question = judge.ask(TIP, sentMicros);
+        private int chain = number;
+
+        Read(Target target) {
+            super(target, TIP.path(), RecordClock.nowMicros());
+        }
+
+        @Override
+        void responded(FullHttpResponse response, long nowMicros) {
+            judge.judge(this, question, chain, true, response, nowMicros);
+            moveOn();
+        }
+
+        @Override
+        void unanswered(Reply.None reason, long nowMicros) {
+            judge.unanswered(this, question, chain, reason, nowMicros);
+            moveOn();
+        }
+
+        @Override
+        void slow(long nowMicros) {
+            moveOn();
+        }
+
+        /** A slow read drops out of the chain. Whatever comes of it is recorded as an attempt on its own. */
+        private void moveOn() {
+            if (chain != Attempt.NO_CHAIN) {
+                chain = Attempt.NO_CHAIN;
+                readNext();
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package tipfleet.load;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import tipfleet.model.Query;
+import tipfleet.record.Attempt;
+import tipfleet.record.RecordClock;
+import tipfleet.record.Reply;
+import tipfleet.report.Count;
+
+/**
+ * Sees a thread's scheduled requests through to an answer or their deadline. While no replica is in the rotation they
+ * wait here, so an outage ends in one wave of retries and not in a storm of them.
+ */
+final class Requests {
+    private final Balancer balancer;
+    private final Exchanges exchanges;
+    private final Judge judge;
+    private final Tallies tallies;
+    private final long patienceMicros;
+
+    /** Oldest first. The deadline bounds both queues. */
+    private final Deque<Request> begun = new ArrayDeque<>();
+
+    private final Deque<Request> waiting = new ArrayDeque<>();
+
+    Requests(Balancer balancer, Exchanges exchanges, Judge judge, Tallies tallies, Patience patience) {
+        this.balancer = balancer;
+        this.exchanges = exchanges;
+        this.judge = judge;
+        this.tallies = tallies;
+        patienceMicros = patience.request().toNanos() / 1000;
+    }
+
+    void begin(Query query, long dueMicros) {
+        var request = new Request(query, dueMicros);
+        begun.add(request);
+        waiting.add(request);
+        dispatch();
+    }
+
+    /** Fails the requests that are out of time, and returns when the oldest one left was due. */
+    long sweep(long nowMicros) {
+        for (Request oldest = begun.peek(); oldest != null; oldest = begun.peek()) {
+            if (!oldest.ended && nowMicros - oldest.dueMicros < patienceMicros) {
+                break;
+            }
+            begun.remove();
+            if (!oldest.ended) {
+                oldest.fail();
+                judge.gaveUp(oldest.path, oldest.dueMicros, nowMicros);
+            }
+        }
+        dispatch();
+        return begun.isEmpty() ? Long.MAX_VALUE : begun.getFirst().dueMicros;
+    }
+
+    private void dispatch() {
+        for (Request request = waiting.peek(); request != null; request = waiting.peek()) {
+            if (!request.ended) {
+                Target target = balancer.choose();
+                if (target == null) {
+                    return;
+                }
+                if (request.attempts++ > 0) {
+                    tallies.at(request.dueMicros).add(Count.RETRIES, 1);
+                }
+                exchanges.send(new Try(request, target));
+            }
+            waiting.remove();
+        }
+    }
+
+    private final class Request {
+        final Query query;
+        final String path;
+        final long dueMicros;
+        int attempts;
+        boolean ended;
+
+        Request(Query query, long dueMicros) {
+            this.query = query;
+            this.dueMicros = dueMicros;
+            path = query.path();
+        }
+
+        void succeed(long nowMicros) {
+            ended = true;
+            tallies.at(dueMicros).answered(nowMicros - dueMicros);
+            tallies.at(nowMicros).answerArrived(nowMicros);
+        }
+
+        void fail() {
+            ended = true;
+            tallies.at(dueMicros).add(Count.FAILED, 1);
+        }
+    }
+
+    private final class Try extends Exchange {
+        private final Request request;
+        private final Judge.Question question;
+        private boolean replaced;
+
+        Try(Request request, Target target) {
+            super(target, request.path, RecordClock.nowMicros());
+            this.request = request;
+            question = judge.ask(request.query, request.dueMicros);
+        }
+
+        @Override
+        void responded(FullHttpResponse response, long nowMicros) {
+            target.heardMicros = nowMicros;
+            Judge.Outcome outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
+            if (outcome == Judge.Outcome.NO_ANSWER) {
+                tryElsewhere();
+            } else if (!request.ended && outcome == Judge.Outcome.RIGHT) {
+                request.succeed(nowMicros);
+            } else if (!request.ended) {
+                request.fail();
+            }
+            dispatch();
+        }
+
+        @Override
+        void unanswered(Reply.None reason, long nowMicros) {
+            judge.unanswered(this, question, Attempt.NO_CHAIN, reason, nowMicros);
+            tryElsewhere();
+            dispatch();
+        }
+
+        @Override
+        void slow(long nowMicros) {
+            tallies.at(request.dueMicros).add(Count.SLOW, 1);
+            tryElsewhere();
+        }
+
+        /** Once only: by the time a slow attempt fails, its replica may have been found healthy again. */
+        private void tryElsewhere() {
+            if (!replaced) {
+                replaced = true;
+                balancer.eject(target);
+                waiting.addFirst(request);
+            }
+        }
+    }
+}
