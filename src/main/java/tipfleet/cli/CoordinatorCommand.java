@@ -1,6 +1,64 @@
 package tipfleet.cli;
 
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tipfleet.coordinator.CoordinatorNode;
+import tipfleet.coordinator.CoordinatorSettings;
+import tipfleet.net.Network;
+import tipfleet.node.Lifecycle;
+import tipfleet.node.SetupException;
+import tipfleet.protocol.leader.Policy;
 
-@Command(name = "coordinator", hidden = true)
-final class CoordinatorCommand {}
+@Command(name = "coordinator", description = "Run one of the nodes that agree on the tip.")
+final class CoordinatorCommand implements Callable<Integer> {
+    @Mixin
+    private NodeOptions node;
+
+    @Mixin
+    private CoordinatorsOption coordinators;
+
+    @Option(
+            names = "--create",
+            description = "Prepare the data folder for a new cluster, and exit. Do this once on each node. A node"
+                    + " that replaces another, or has lost its disk, starts from an empty folder instead.")
+    private boolean create;
+
+    @Option(
+            names = "--min-copies",
+            paramLabel = "N",
+            description = "A block becomes the tip only when this many replicas hold it. Use 1 for a fleet of one.")
+    private int minCopies = Policy.DEFAULT.minCopies();
+
+    @Option(names = "--fork-window", paramLabel = "BLOCKS", description = "The deepest fork that is accepted.")
+    private int forkWindow = Policy.DEFAULT.forkWindow();
+
+    @Option(
+            names = "--max-ahead",
+            paramLabel = "BLOCKS",
+            description = "How far above the tip a block may be published.")
+    private int maxAhead = Policy.DEFAULT.maxAhead();
+
+    @Override
+    public Integer call() throws Exception {
+        CoordinatorSettings settings =
+                new CoordinatorSettings(node.id(), node.data(), node.port(), coordinators.seats(), policy());
+        Network network = node.network();
+        if (create) {
+            CoordinatorNode.format(settings.data(), network.credentials().cluster(), settings.id(), settings.seats());
+            System.out.println("Created " + settings.data() + ". Now start this node without --create.");
+        } else {
+            Lifecycle.run(() -> CoordinatorNode.start(settings, network));
+        }
+        return 0;
+    }
+
+    private Policy policy() {
+        try {
+            return Policy.of(minCopies, forkWindow, maxAhead);
+        } catch (IllegalArgumentException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

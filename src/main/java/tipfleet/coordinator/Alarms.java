@@ -1,0 +1,75 @@
+package tipfleet.coordinator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import tipfleet.chain.BlockInfo;
+import tipfleet.control.FleetView;
+import tipfleet.control.FleetView.Alarm;
+import tipfleet.coordinator.CoordinatorHost.Observation;
+import tipfleet.protocol.leader.FleetStatus;
+
+/** What needs an operator, in words. */
+final class Alarms {
+    /** A straggler is benched within this time, so a longer wait has a cause that will not mend itself. */
+    private static final long HELD_NANOS = SECONDS.toNanos(3);
+
+    private Alarms() {}
+
+    static List<Alarm> of(Observation seen, List<FleetView.Member> members, boolean hasLeader, List<String> awaited) {
+        List<Alarm> alarms = new ArrayList<>();
+        if (!awaited.isEmpty()) {
+            alarms.add(new Alarm("recovering", recovering(awaited)));
+        } else if (!hasLeader) {
+            alarms.add(new Alarm("no_leader", "the coordinator has no leader, so replicas refuse queries"));
+        }
+        members.stream()
+                .filter(member -> member.role().equals(FleetView.Member.UNREACHABLE))
+                .forEach(
+                        member -> alarms.add(new Alarm("coordinator_unreachable", member.id() + " is not heard from")));
+        BlockInfo tooDeep = seen.status().tooDeepFork();
+        if (tooDeep != null) {
+            alarms.add(
+                    new Alarm("fork_too_deep", "block " + tooDeep + " forks below the final height, and was refused"));
+        }
+        FleetStatus.Leading leading = seen.status().leading();
+        if (leading != null && leading.waitingNanos() > HELD_NANOS) {
+            alarms.add(new Alarm(
+                    "tip_held",
+                    "the tip has waited %d s: %s"
+                            .formatted(NANOSECONDS.toSeconds(leading.waitingNanos()), explain(leading.waitingFor()))));
+        }
+        if (leading != null && seen.peers().feeds().isEmpty()) {
+            alarms.add(new Alarm("no_feed", "no feed is connected, so no block can be published"));
+        }
+        List<FleetStatus.Replica> troubled = seen.status().replicas().stream()
+                .filter(replica -> replica.trouble() != null)
+                .toList();
+        if (!troubled.isEmpty()) {
+            String others =
+                    troubled.size() > 1 ? " (and " + (troubled.size() - 1) + " more replicas report trouble)" : "";
+            alarms.add(new Alarm(
+                    "replica_trouble",
+                    troubled.getFirst().id() + ": " + troubled.getFirst().trouble() + others));
+        }
+        return alarms;
+    }
+
+    static String recovering(List<String> awaited) {
+        return "this node cannot vote until it has checked its log against that of " + String.join(", ", awaited)
+                + ". If a disk is lost for good, see `tipfleet members --help`; a new cluster needs `tipfleet coordinator"
+                + " --create` first";
+    }
+
+    private static String explain(FleetStatus.Wait wait) {
+        return switch (wait) {
+            case NOTHING, HANDOVER -> "the next tip is being agreed";
+            case COPIES -> "too few replicas hold the next block for it to be durable";
+            case MOST_REPLICAS -> "most replicas lack the next block";
+            case STRAGGLERS -> "some replicas lack the next block";
+            case REST_OF_FORK -> "a new branch is still lower than the tip";
+        };
+    }
+}

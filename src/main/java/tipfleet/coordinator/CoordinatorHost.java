@@ -1,0 +1,190 @@
+package tipfleet.coordinator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.chain.ChainEvent;
+import tipfleet.net.ApiException;
+import tipfleet.node.Lifecycle;
+import tipfleet.node.MonotonicClock;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.leader.Coordinator;
+import tipfleet.protocol.leader.Effects;
+import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.leader.LivePeers;
+import tipfleet.protocol.leader.Policy;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.Outcome;
+import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.raft.Group;
+import tipfleet.raft.RaftMember;
+import tipfleet.raft.Scheduler;
+
+/**
+ * Runs the pure {@link Coordinator} on the event loop that also carries the replicas' links, so a renewal is read,
+ * decided and answered by one thread. That loop's timers are exact to well under a millisecond. Methods are safe for
+ * any thread unless they say otherwise.
+ */
+final class CoordinatorHost {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
+
+    /** The coordinator's state at one moment. */
+    record Observation(FleetStatus status, LivePeers peers, long tipAgeNanos, long atNanos) {}
+
+    private final EventLoop loop;
+    private final Scheduler thread;
+    private final Coordinator coordinator;
+    private final RaftMember member;
+    private final SourcePlanner planner;
+    private final Traffic traffic;
+    private final Map<Command.Drain, CompletableFuture<Outcome>> drains = new HashMap<>();
+    private @Nullable Integer leadingTerm;
+    private @Nullable Future<?> timer;
+    private long timerNanos = Timing.NEVER;
+    private long tipSinceNanos = MonotonicClock.nanos();
+
+    CoordinatorHost(
+            EventLoop loop, Executor planning, Policy policy, Group group, RaftMember.Host raft, Traffic traffic)
+            throws IOException {
+        this.loop = loop;
+        this.thread = new LoopScheduler(loop);
+        this.traffic = traffic;
+        this.coordinator = new Coordinator(policy, new LogEffects());
+        this.planner = new SourcePlanner(coordinator, thread, planning);
+        this.member = new RaftMember(group, raft, new Replication(this));
+    }
+
+    RaftMember member() {
+        return member;
+    }
+
+    /** Only for events that {@link #handle} runs. */
+    Coordinator coordinator() {
+        return coordinator;
+    }
+
+    /** Gives an event the time, and then sets the timer. Only for the event loop. */
+    void handle(LongConsumer event) {
+        event.accept(MonotonicClock.nanos());
+        long deadline = coordinator.nextDeadlineNanos();
+        // A timer that is too early costs one idle tick, which is cheaper than moving it for each renewal.
+        if (deadline < timerNanos) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            timerNanos = deadline;
+            timer = loop.schedule(
+                    Lifecycle.orCrash(this::tick), Math.max(0, deadline - MonotonicClock.nanos()), NANOSECONDS);
+        }
+    }
+
+    void committed(Command command, Outcome outcome) {
+        post(now -> {
+            coordinator.committed(command, now);
+            if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event) && event instanceof ChainEvent.TipMoved) {
+                tipSinceNanos = now;
+            }
+            CompletableFuture<Outcome> asked = command instanceof Command.Drain drain ? drains.remove(drain) : null;
+            if (asked != null) {
+                asked.complete(outcome);
+            }
+        });
+    }
+
+    void restore(ReplicatedState.Snapshot snapshot) {
+        post(now -> coordinator.restore(snapshot, now));
+    }
+
+    void elected(int term) {
+        post(now -> {
+            leadingTerm = term;
+            traffic.elections.increment();
+            coordinator.elected(term, now);
+            LOG.info("leading in term {}", term);
+        });
+    }
+
+    void deposed() {
+        post(now -> {
+            LOG.info("no longer leading term {}", leadingTerm);
+            leadingTerm = null;
+            coordinator.deposed();
+            drains.values().forEach(asked -> asked.completeExceptionally(notLeading()));
+            drains.clear();
+        });
+    }
+
+    void confirmed(int term, long round) {
+        post(now -> coordinator.roundConfirmed(term, round, now));
+    }
+
+    /** Completes when the command has committed, or fails with an {@link ApiException}. */
+    CompletableFuture<Outcome> propose(Command.Drain drain) {
+        return CompletableFuture.supplyAsync(() -> proposeHere(drain), thread::execute)
+                .thenCompose(asked -> asked);
+    }
+
+    CompletableFuture<Observation> observe() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long now = MonotonicClock.nanos();
+                    return new Observation(coordinator.status(now), coordinator.livePeers(), now - tipSinceNanos, now);
+                },
+                thread::execute);
+    }
+
+    private CompletableFuture<Outcome> proposeHere(Command.Drain drain) {
+        Integer term = leadingTerm;
+        if (term == null) {
+            throw notLeading();
+        }
+        return drains.computeIfAbsent(drain, command -> {
+            member.propose(term, List.of(Replication.encode(command)));
+            return new CompletableFuture<>();
+        });
+    }
+
+    private static ApiException notLeading() {
+        return new ApiException(503, "no_leader", "the coordinator has no leader just now");
+    }
+
+    private void post(LongConsumer event) {
+        thread.execute(() -> handle(event));
+    }
+
+    private void tick() {
+        timer = null;
+        timerNanos = Timing.NEVER;
+        handle(coordinator::tick);
+    }
+
+    private final class LogEffects implements Effects {
+        @Override
+        public void propose(long term, Command command) {
+            traffic.proposals.increment();
+            member.propose(Math.toIntExact(term), List.of(Replication.encode(command)));
+        }
+
+        @Override
+        public void startRound(long term, long round) {
+            traffic.rounds.increment();
+            member.confirm(Math.toIntExact(term), round);
+        }
+
+        @Override
+        public void peersChanged() {
+            planner.peersChanged();
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package tipfleet.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Endpoint;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Registered;
+import tipfleet.chain.Tip;
+import tipfleet.control.AddressBook;
+import tipfleet.control.FleetView;
+import tipfleet.coordinator.CoordinatorHost.Observation;
+import tipfleet.net.ApiClient;
+import tipfleet.net.Ports;
+import tipfleet.node.MonotonicClock;
+import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.raft.MemberStatus;
+import tipfleet.raft.RaftMember;
+
+/** Turns what this node knows into a {@link FleetView}. Safe for any thread but the coordinator's. */
+final class FleetReporter {
+    /** However many clients poll, the coordinator's thread lists the fleet no more often than this. */
+    private static final long REUSE_NANOS = MILLISECONDS.toNanos(50);
+
+    private final String self;
+    private final CoordinatorHost host;
+    private final RaftMember member;
+    private final AddressBook book;
+    private final ApiClient api;
+    private @Nullable Observation latest;
+
+    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api) {
+        this.self = self;
+        this.host = host;
+        this.member = host.member();
+        this.book = book;
+        this.api = api;
+    }
+
+    synchronized Observation observe() {
+        if (latest == null || MonotonicClock.nanos() - latest.atNanos() > REUSE_NANOS) {
+            latest = host.observe().join();
+        }
+        return latest;
+    }
+
+    FleetView view() {
+        Observation seen = observe();
+        FleetStatus status = seen.status();
+        FleetStatus.Leading leading = status.leading();
+        List<FleetView.Member> members = members();
+        return new FleetView(
+                leader(leading != null),
+                tip(seen),
+                replicas(seen),
+                self,
+                blocks(status.chain()),
+                leading == null || leading.waitingFor() == FleetStatus.Wait.NOTHING
+                        ? null
+                        : lowerCase(leading.waitingFor()),
+                status.replicas().stream()
+                        .filter(FleetStatus.Replica::holdsTipBack)
+                        .map(FleetStatus.Replica::id)
+                        .toList(),
+                Alarms.of(seen, members, member.leader().isPresent(), member.awaited()),
+                members,
+                seen.peers().feeds().stream()
+                        .findFirst()
+                        .map(feed -> url(front(feed)).toString())
+                        .orElse(null));
+    }
+
+    URI url(Endpoint node) {
+        return api.uri(node, "");
+    }
+
+    static String lowerCase(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A node that has won the vote counts as the leader only once it acts as one. */
+    private @Nullable String leader(boolean acting) {
+        return member.leader().filter(leader -> acting || !leader.equals(self)).orElse(null);
+    }
+
+    private static FleetView.@Nullable TipView tip(Observation seen) {
+        Tip tip = seen.status().chain().tip();
+        return tip == null
+                ? null
+                : new FleetView.TipView(
+                        tip.block().height(),
+                        tip.block().hash(),
+                        tip.epoch(),
+                        tip.finalHeight(),
+                        NANOSECONDS.toMillis(seen.tipAgeNanos()));
+    }
+
+    private static List<FleetView.Replica> replicas(Observation seen) {
+        Map<String, String> urls =
+                seen.peers().replicas().stream().collect(toMap(Peer::id, peer -> "http://" + front(peer)));
+        return seen.status().replicas().stream()
+                .map(replica -> new FleetView.Replica(
+                        replica.id(),
+                        replica.state(),
+                        replica.drained(),
+                        urls.get(replica.id()),
+                        replica.height(),
+                        replica.trouble()))
+                .toList();
+    }
+
+    private static List<FleetView.Block> blocks(Chain chain) {
+        Set<Registered> tipBranch = Set.copyOf(chain.tipBranch());
+        Set<Registered> headBranch = Set.copyOf(chain.headBranch());
+        return chain.blocks().stream()
+                .map(entry -> new FleetView.Block(
+                        entry.height(),
+                        entry.hash(),
+                        entry.block().parent(),
+                        entry.block().sizeBytes(),
+                        tipBranch.contains(entry),
+                        headBranch.contains(entry)))
+                .toList();
+    }
+
+    private List<FleetView.Member> members() {
+        Map<String, MemberStatus> heard = member.members();
+        return book.seats().stream()
+                .map(seat -> {
+                    MemberStatus status = heard.get(seat);
+                    String url = url(book.endpoint(seat)).toString();
+                    return status == null
+                            ? new FleetView.Member(seat, url, FleetView.Member.UNREACHABLE, 0, 0)
+                            : new FleetView.Member(
+                                    seat,
+                                    url,
+                                    lowerCase(status.role()),
+                                    status.term(),
+                                    status.end().index());
+                })
+                .toList();
+    }
+
+    /** A peer is known by its internal port, and its URL has the one before. */
+    private static Endpoint front(Peer peer) {
+        return new Endpoint(peer.api().host(), Math.max(0, peer.api().port() - Ports.internal(0)));
+    }
+}

@@ -1,0 +1,23 @@
+package tipfleet.raft;
+
+import tipfleet.raft.LogImage.Position;
+
+/**
+ * What a member says of itself.
+ *
+ * @param syncNanos the quickest of its last few disk syncs
+ */
+public record MemberStatus(Role role, int term, Position end, long syncNanos) {
+    public enum Role {
+        /** Starting with no log, or a damaged one. It vouches for nothing. */
+        BLANK,
+        /** Starting with a log that may be old. It neither votes nor acknowledges yet. */
+        RECOVERING,
+        FOLLOWER,
+        LEADER;
+
+        public boolean votes() {
+            return this == FOLLOWER || this == LEADER;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package tipfleet.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tipfleet.raft.MemberStatus.Role;
+
+/** What the peers last said of themselves. Safe for any thread. */
+final class PeerWatch {
+    static final long HELLO_NANOS = MILLISECONDS.toNanos(200);
+    private static final long FRESH_NANOS = 3 * HELLO_NANOS;
+
+    private record Heard(MemberStatus status, long atNanos) {}
+
+    private final Map<String, Heard> peers = new TreeMap<>();
+
+    synchronized void heard(String peer, MemberStatus status, long nowNanos) {
+        peers.put(peer, new Heard(status, nowNanos));
+    }
+
+    synchronized void lost(String peer) {
+        peers.remove(peer);
+    }
+
+    synchronized SortedMap<String, MemberStatus> recent(long nowNanos) {
+        SortedMap<String, MemberStatus> recent = new TreeMap<>();
+        peers.forEach((peer, heard) -> {
+            if (nowNanos - heard.atNanos() < FRESH_NANOS) {
+                recent.put(peer, heard.status());
+            }
+        });
+        return recent;
+    }
+
+    /** The follower with the quickest disk, among those that have entries of this term and sync within the limit. */
+    Optional<String> heir(int term, long syncLimitNanos, long nowNanos) {
+        return recent(nowNanos).entrySet().stream()
+                .filter(peer -> peer.getValue().role() == Role.FOLLOWER
+                        && peer.getValue().end().term() == term
+                        && peer.getValue().syncNanos() <= syncLimitNanos)
+                .min(Comparator.comparingLong(peer -> peer.getValue().syncNanos()))
+                .map(Map.Entry::getKey);
+    }
+}

@@ -1,0 +1,134 @@
+package tipfleet.raft;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import tipfleet.raft.MemberStatus.Role;
+import tipfleet.raft.PeerMessage.Inquiry;
+import tipfleet.raft.PeerMessage.Report;
+
+/**
+ * Decides when a starting member may join in, and with which log. Pure: it is given reports and the time.
+ *
+ * <p>An old disk looks like any other, so every start assumes that the member has forgotten entries that it
+ * acknowledged and votes that it cast. A <em>witness</em> is a peer that answers from an intact log, even if it is
+ * starting too. Witnesses that are a majority by themselves overlap every quorum that this member was ever part of. So
+ * the most up-to-date of their logs has every committed entry, and the highest of their terms is at least that of any
+ * leader whom this member helped.
+ *
+ * <p>What remains is a leader that was not heard. It may still count a forgotten acknowledgement toward an entry that no
+ * witness has yet. So unless everyone, or the leader of the highest term, has answered, the witnesses are first
+ * <em>fenced</em>: moved to a later term, in which they refuse that leader.
+ */
+final class Recovery {
+    /** How long to hold out for the last peer of five. It spares a fence, and makes up for a second old disk. */
+    static final long PATIENCE_NANOS = SECONDS.toNanos(2);
+
+    private final Group group;
+    private final long start;
+    private final boolean intact;
+    private final Map<String, MemberStatus> reports = new HashMap<>();
+    private final Set<String> writtenOff = new HashSet<>();
+    private LogImage log;
+    private int highestTerm;
+    private int fenceTerm;
+    private OptionalLong enoughSinceNanos = OptionalLong.empty();
+
+    Recovery(Group group, long start, boolean intact, int term, LogImage log) {
+        this.group = group;
+        this.start = start;
+        this.intact = intact;
+        this.highestTerm = term;
+        this.log = log;
+    }
+
+    Inquiry inquiry() {
+        return new Inquiry(start, fenceTerm, log.end());
+    }
+
+    void heard(String peer, Report report) {
+        if (report.start() != start) {
+            return;
+        }
+        reports.put(peer, report.status());
+        highestTerm = Math.max(highestTerm, report.status().term());
+        if (report.log() != null && report.log().end().isAfter(log.end())) {
+            log = report.log();
+        }
+    }
+
+    /** The operator's word that a seat's disk is lost for good, and with it whatever only that disk knew. */
+    void writeOff(String seat) {
+        writtenOff.add(seat);
+    }
+
+    /** Returns whether the member may start, from {@link #log} and with its vote in {@link #highestTerm} spent. */
+    boolean tryFinish(long nowNanos) {
+        if (group.peers().isEmpty()) {
+            return intact || (writtenOff.contains(group.self()) && hasHistory());
+        }
+        boolean anyLog = intact || hasHistory() || reports.values().stream().anyMatch(Recovery::isWitness);
+        if (!anyLog || !isMajority(Recovery::isWitness)) {
+            return false;
+        }
+        if (peersThat(status -> true) == group.peers().size()) {
+            return true;
+        }
+        boolean leaderHeard =
+                reports.values().stream().anyMatch(peer -> peer.role() == Role.LEADER && peer.term() == highestTerm);
+        if (leaderHeard && isMajority(peer -> peer.role().votes())) {
+            return true;
+        }
+        if (enoughSinceNanos.isEmpty()) {
+            enoughSinceNanos = OptionalLong.of(nowNanos);
+        }
+        if (nowNanos - enoughSinceNanos.getAsLong() < PATIENCE_NANOS) {
+            return false;
+        }
+        if (!leaderHeard && fenceTerm == 0) {
+            fenceTerm = highestTerm + 1;
+        }
+        return leaderHeard || isMajority(peer -> isWitness(peer) && peer.term() >= fenceTerm);
+    }
+
+    LogImage log() {
+        return log;
+    }
+
+    int highestTerm() {
+        return highestTerm;
+    }
+
+    /** The seats that have not vouched for a log yet. */
+    List<String> awaited() {
+        return (group.peers().isEmpty() ? group.seats() : group.peers())
+                .stream().filter(seat -> !counts(seat, Recovery::isWitness)).toList();
+    }
+
+    private boolean hasHistory() {
+        return log.end().index() > 0;
+    }
+
+    private boolean isMajority(Predicate<MemberStatus> condition) {
+        return peersThat(condition) >= group.majority();
+    }
+
+    private long peersThat(Predicate<MemberStatus> condition) {
+        return group.peers().stream().filter(peer -> counts(peer, condition)).count();
+    }
+
+    private boolean counts(String seat, Predicate<MemberStatus> condition) {
+        MemberStatus status = reports.get(seat);
+        return writtenOff.contains(seat) || (status != null && condition.test(status));
+    }
+
+    private static boolean isWitness(MemberStatus peer) {
+        return peer.role() != Role.BLANK;
+    }
+}
