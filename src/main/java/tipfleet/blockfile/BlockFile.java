@@ -52,18 +52,21 @@ public final class BlockFile {
         }
     }
 
-    /** Describes the file of a block of which only the hash and digest are known. Checks only its first frame. */
-    public static BlockInfo describe(Path file, Hash hash, Hash digest) throws IOException {
+    /** The header in the file of the block with that hash. */
+    public static BlockHeader header(Path file, Hash hash) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            long size = channel.size();
-            return new BlockInfo(
-                    layout(new Frames(ByteSource.of(channel), hash, size)).header(), size, digest);
+            return layout(new Frames(ByteSource.of(channel), hash, channel.size()))
+                    .header();
         }
     }
 
-    /** The block as it was published, after checking the whole file. */
+    /** Describes the file of a block of which only the hash and digest are known. Checks only its first frame. */
+    public static BlockInfo describe(Path file, Hash hash, Hash digest) throws IOException {
+        return new BlockInfo(header(file, hash), Files.size(file), digest);
+    }
+
+    /** The block as it was published. */
     public static Block decode(Path file, BlockInfo info) throws IOException {
-        verify(file, info);
         try (FileChannel channel = FileChannel.open(file)) {
             return new BlockFile(info, ByteSource.of(channel)).decode();
         }

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.blockfile.BlockFile;
 import tipfleet.blockfile.DamagedFileException;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
 import tipfleet.node.DurableFiles;
 
@@ -60,6 +61,27 @@ final class BlockFiles implements AutoCloseable {
         return blocks;
     }
 
+    /** Lists the blocks that {@link #expect} recorded as damaged again. */
+    void loadMissing() throws IOException {
+        for (Path path : StoreFolder.list(folder.missing())) {
+            Settled entry = SettledRecord.decode(Files.readAllBytes(path));
+            if (entry == null || Files.exists(folder.block(entry.block().hash()))) {
+                Files.delete(path);
+            } else {
+                damaged.put(entry.block().hash(), entry.block());
+            }
+        }
+    }
+
+    /** If a settled block has no file, lists it as damaged until it is added, across restarts. */
+    void expect(Settled entry) throws IOException {
+        Path file = folder.block(entry.block().hash());
+        if (!Files.exists(file)) {
+            DurableFiles.write(folder.missing(entry.block().hash()), SettledRecord.encode(entry));
+            markDamaged(entry.block(), new NoSuchFileException(file.toString()));
+        }
+    }
+
     /** Marks a block as unsettled. The marker is durable before the file is, so no crash leaves a file unlisted. */
     void mark(BlockInfo block) throws IOException {
         Files.write(folder.marker(block), new byte[0]);
@@ -77,6 +99,7 @@ final class BlockFiles implements AutoCloseable {
         DurableFiles.move(verified, folder.block(block.hash()));
         open.forget(block.hash());
         if (damaged.remove(block.hash()) != null) {
+            Files.deleteIfExists(folder.missing(block.hash()));
             LOG.info("the file of block {} has been replaced", block);
         }
     }

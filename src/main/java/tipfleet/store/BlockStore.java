@@ -38,6 +38,7 @@ public final class BlockStore implements AutoCloseable {
         folder.prepare();
         log = resources.add(SettledLog.open(folder));
         files = resources.add(new BlockFiles(folder, settings.openFiles(), onDamage));
+        files.loadMissing();
         shelf = new Shelf(files);
         settler = resources.add(new Settler(folder, settings, files, shelf, log, onDamage));
         scrubber = new Scrubber(shelf, settler, files);
@@ -108,6 +109,14 @@ public final class BlockStore implements AutoCloseable {
         return folder.block(hash);
     }
 
+    public Inventory inventory() {
+        Holdings holdings = shelf.holdings();
+        List<BlockInfo> undamaged = holdings.unsettledBlocks().stream()
+                .filter(block -> !files.isDamaged(block.hash()))
+                .toList();
+        return new Inventory(holdings.progress().count(), undamaged, damaged(), settler.isRecovering(holdings));
+    }
+
     /** The stored blocks that are not in the base, lowest first. */
     public List<BlockInfo> unsettled() {
         return shelf.holdings().unsettledBlocks();
@@ -140,7 +149,8 @@ public final class BlockStore implements AutoCloseable {
     }
 
     /**
-     * Durably applies the entry whose sequence is {@link #settledCount}. Its block must have been added. After an {@link
+     * Durably applies the entry whose sequence is {@link #settledCount}. A final block must have been added; an
+     * abandoned one that has not is listed as {@link #damaged}, since its holders may all be away. After an {@link
      * IOException} or a {@link DamagedDataException}, call {@link #recover} and try again.
      */
     public void settle(Settled entry) throws IOException {
@@ -193,6 +203,14 @@ public final class BlockStore implements AutoCloseable {
     /** Verifies the next stored file against its digest, and returns how many bytes that read. */
     public long scrub() throws IOException {
         return scrubber.step();
+    }
+
+    /** Verifies a stored block's file now, because someone else found it wrong. */
+    public void suspect(Hash hash) throws IOException {
+        BlockInfo block = info(hash);
+        if (block != null) {
+            files.verify(block);
+        }
     }
 
     /** Waits for a merge that is under way. Snapshots that are still pinned refuse from now on. */

@@ -3,15 +3,20 @@ package tipfleet.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.rocksdb.Env;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import tipfleet.node.LowPriority;
 
 /** Loads RocksDB's native library, and sets up the background threads that every store in the process shares. */
 final class RocksLibrary {
     /** While one thread is busy for minutes with the largest runs, others keep merging the small ones. */
     static final int COMPACTION_THREADS = 3;
+
+    /** About an eighth of a saturated core for each thread: queries go first, but merging never stops. */
+    private static final int COMPACTION_NICE = 9;
 
     private static boolean loaded;
 
@@ -29,9 +34,13 @@ final class RocksLibrary {
         } finally {
             StoreFolder.deleteTree(unpacked);
         }
-        Env.getDefault()
-                .setBackgroundThreads(COMPACTION_THREADS, Priority.LOW)
-                .lowerThreadPoolCPUPriority(Priority.LOW);
+        // A thread inherits the priority of the one that starts it. RocksDB's own setting offers only nice 19.
+        CompletableFuture.runAsync(
+                        () -> Env.getDefault().setBackgroundThreads(COMPACTION_THREADS, Priority.LOW),
+                        task -> LowPriority.threads("compaction", COMPACTION_NICE)
+                                .newThread(task)
+                                .start())
+                .join();
         loaded = true;
     }
 }

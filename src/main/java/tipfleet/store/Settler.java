@@ -29,6 +29,7 @@ final class Settler implements AutoCloseable {
     private final SettledLog log;
     private final Runnable onDamage;
     private final ConcurrentSkipListSet<Long> damagedRecords = new ConcurrentSkipListSet<>();
+    private volatile long loggedAtOpening;
     private @Nullable Base base;
     private boolean closed;
 
@@ -68,7 +69,8 @@ final class Settler implements AutoCloseable {
             throw new IllegalArgumentException("entry " + entry + " contradicts the stored " + logged);
         }
         if (logged == null) {
-            if (!entry.block().equals(shelf.info(entry.block().hash()))) {
+            if (!entry.abandoned()
+                    && !entry.block().equals(shelf.info(entry.block().hash()))) {
                 throw new IllegalArgumentException("block " + entry.block() + " has not been added");
             }
             log.write(entry);
@@ -117,6 +119,11 @@ final class Settler implements AutoCloseable {
         return entry;
     }
 
+    boolean isRecovering(Holdings holdings) {
+        BaseView view = holdings.base();
+        return view == null || !view.isSound() || view.progress().count() < Math.min(loggedAtOpening, log.count());
+    }
+
     /** Whether a block that is not in the base might be in the log all the same. */
     boolean mayBeLogged(BlockInfo block) {
         Holdings holdings = shelf.holdings();
@@ -143,6 +150,9 @@ final class Settler implements AutoCloseable {
     private void merge(Base into, Settled entry) throws IOException {
         BlockInfo block = entry.block();
         folder.requireRoom(block.sizeBytes() + settings.writeBufferBytes());
+        if (entry.abandoned()) {
+            shelf.expect(entry);
+        }
         into.merge(entry, entry.abandoned() ? null : index(block));
         shelf.advance(into.view(), List.of(block));
     }
@@ -184,6 +194,7 @@ final class Settler implements AutoCloseable {
             closeBase();
         }
         base = Base.open(folder, settings, files, onDamage);
+        loggedAtOpening = log.count();
         BaseView view = base.view();
         shelf.advance(view, List.of());
         try {

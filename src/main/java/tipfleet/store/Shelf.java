@@ -59,6 +59,15 @@ final class Shelf {
         change(now -> now.with(indexed));
     }
 
+    /** Remembers to fetch a settled block whose file is not here. */
+    synchronized void expect(Settled entry) throws IOException {
+        IndexedBlock stored = holdings.unsettled().get(entry.block().hash());
+        if (stored != null && !stored.info().equals(entry.block())) {
+            discard(stored.info().hash(), _ -> true);
+        }
+        files.expect(entry);
+    }
+
     /** Deletes an unsettled block, if that is still allowed once the lock is held. */
     synchronized void discard(Hash hash, Predicate<BlockInfo> allowed) throws IOException {
         IndexedBlock block = holdings.unsettled().get(hash);

@@ -18,6 +18,7 @@ import tipfleet.node.Units;
  * <pre>
  * blocks/XX/HASH.block            every stored block; XX is the hash's last byte
  * unsettled/HASH.DIGEST.SIZE      an empty marker for each block that is not in the base, so a start lists only these
+ * missing/HASH                    the record of an abandoned block that settled before its file arrived
  * settled.log
  * base/                           RocksDB; it can be rebuilt from the log and the block files
  * staging/                        unfinished files; emptied at each start
@@ -30,14 +31,19 @@ record StoreFolder(Path root) {
 
     void prepare() throws IOException {
         DurableFiles.createDirectories(markers());
+        DurableFiles.createDirectories(missing());
         DurableFiles.createDirectories(staging());
         for (Path unfinished : list(staging())) {
             deleteTree(unfinished);
         }
     }
 
+    Path blocks() {
+        return root.resolve("blocks");
+    }
+
     Path blockFolder(Hash hash) {
-        return root.resolve("blocks").resolve(HexFormat.of().toHexDigits((byte) hash.w3()));
+        return blocks().resolve(HexFormat.of().toHexDigits((byte) hash.w3()));
     }
 
     Path block(Hash hash) {
@@ -50,6 +56,14 @@ record StoreFolder(Path root) {
 
     Path marker(BlockInfo block) {
         return markers().resolve(Marker.of(block).toString());
+    }
+
+    Path missing() {
+        return root.resolve("missing");
+    }
+
+    Path missing(Hash hash) {
+        return missing().resolve(hash.toString());
     }
 
     Path log() {

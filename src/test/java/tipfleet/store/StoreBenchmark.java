@@ -1,0 +1,161 @@
+package tipfleet.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tipfleet.blockfile.EncodedBlock;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Settled;
+import tipfleet.ledger.Block;
+import tipfleet.ledger.Hash;
+import tipfleet.node.Units;
+import tipfleet.synthetic.LedgerSettings;
+import tipfleet.synthetic.SyntheticLedger;
+
+/** Times one store alone: importing the synthetic ledger, restarting, reading and rebuilding. See docs/storage.md. */
+@Command(name = "store-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
+final class StoreBenchmark implements Callable<Integer> {
+    /** The default fork window, and two blocks on their way. */
+    static final int UNSETTLED = 18;
+
+    private static final Hash ORIGIN = new Hash(0, 0, 0, 0);
+
+    @Option(names = "--dir", required = true, description = "Created if missing. A full one is only read.")
+    private Path directory;
+
+    @Option(names = "--blocks")
+    private int blocks = 200;
+
+    @Option(names = "--block-size")
+    private String blockSize = "25MB";
+
+    @Option(names = "--keep-bodies", description = "Delete older block files, to fit a long run on a small disk.")
+    private int keepBodies = Integer.MAX_VALUE;
+
+    @Option(names = "--rebuild", description = "Finally wipe the base, and time its rebuild from the block files.")
+    private boolean rebuild;
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new StoreBenchmark()).execute(args));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        LedgerSettings ledger = LedgerSettings.of(1, Units.bytes(blockSize), Duration.ofSeconds(2))
+                .withForkPercent(0);
+        if (!Files.exists(StoreFolder.in(directory).log())) {
+            try (BlockStore store = open()) {
+                fill(store, new SyntheticLedger(ledger));
+            }
+        }
+        long start = System.nanoTime();
+        try (BlockStore store = open()) {
+            System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
+            BlockInfo tip = store.unsettled().getLast();
+            try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
+                new ReadBenchmark(snapshot, ledger, Math.min(keepBodies, tip.height())).run();
+            }
+            System.out.println("after reading: " + ProcessUse.describe());
+        }
+        if (rebuild) {
+            StoreFolder.deleteTree(StoreFolder.in(directory).base());
+            start = System.nanoTime();
+            try (BlockStore store = open()) {
+                System.out.printf(
+                        "rebuild of %d blocks: %.1f s%n", store.settledCount(), (System.nanoTime() - start) / 1e9);
+            }
+        }
+        return 0;
+    }
+
+    private BlockStore open() throws IOException {
+        BlockStore store = BlockStore.open(directory, StoreSettings.DEFAULT, () -> {});
+        store.begin(ORIGIN);
+        for (boolean more = true; more; ) {
+            more = store.recover();
+        }
+        return store;
+    }
+
+    /** Making, encoding and writing a block stand in for the feed and the relay, and are not counted as importing. */
+    private void fill(BlockStore store, SyntheticLedger ledger) throws IOException {
+        Histogram encodeMicros = new Histogram(2);
+        Histogram addMicros = new Histogram(2);
+        Deque<BlockInfo> unsettled = new ArrayDeque<>();
+        Deque<BlockInfo> bodies = new ArrayDeque<>();
+        long addCpu = 0;
+        long mergeCpu = 0;
+        long bytes = 0;
+        for (int count = 1; count <= blocks; count++) {
+            Block block = ledger.next().toBlock();
+            long start = System.nanoTime();
+            EncodedBlock encoded = EncodedBlock.of(block);
+            encodeMicros.recordValue((System.nanoTime() - start) / 1000);
+            BlockInfo info = encoded.info();
+            Path staged = store.stagingPath(info);
+            encoded.writeTo(staged);
+            bytes += info.sizeBytes();
+
+            start = System.nanoTime();
+            addCpu -= ProcessUse.threadCpuNanos();
+            store.add(info, staged);
+            addCpu += ProcessUse.threadCpuNanos();
+            addMicros.recordValue((System.nanoTime() - start) / 1000);
+            unsettled.add(info);
+            bodies.add(info);
+            if (unsettled.size() > UNSETTLED) {
+                mergeCpu -= ProcessUse.threadCpuNanos();
+                settle(store, unsettled.remove());
+                mergeCpu += ProcessUse.threadCpuNanos();
+            }
+            if (bodies.size() > keepBodies) {
+                Files.delete(store.path(bodies.remove().hash()));
+            }
+            if (count % Math.max(1, blocks / 10) == 0) {
+                double merged = Math.max(1, store.settledCount()) * 1e6;
+                System.out.printf(
+                        "%d blocks of %s: CPU ms a block: add %.1f, merge %.1f, compaction %.1f; base %s; %s%n",
+                        count,
+                        Units.formatBytes(bytes / count),
+                        addCpu / 1e6 / count,
+                        mergeCpu / merged,
+                        ProcessUse.rocksCpuNanos() / merged,
+                        Units.formatBytes(baseBytes()),
+                        ProcessUse.describe());
+            }
+        }
+        System.out.println("encode: " + percentiles(encodeMicros) + "; add: " + percentiles(addMicros));
+    }
+
+    private static void settle(BlockStore store, BlockInfo block) throws IOException {
+        while (true) {
+            try {
+                store.settle(new Settled(store.settledCount(), block, false));
+                return;
+            } catch (DiskFullException e) {
+                throw e;
+            } catch (IOException e) {
+                System.out.println(e.getMessage());
+            }
+        }
+    }
+
+    private long baseBytes() throws IOException {
+        return StoreFolder.list(StoreFolder.in(directory).base()).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    private static String percentiles(Histogram micros) {
+        return "p50 %.1f ms, p99 %.1f ms"
+                .formatted(micros.getValueAtPercentile(50) / 1e3, micros.getValueAtPercentile(99) / 1e3);
+    }
+}
