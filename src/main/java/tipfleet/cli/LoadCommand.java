@@ -1,6 +1,184 @@
 package tipfleet.cli;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tipfleet.fleet.FleetFile;
+import tipfleet.fleet.Role;
+import tipfleet.load.FollowedLedger;
+import tipfleet.load.LoadRun;
+import tipfleet.load.LoadSettings;
+import tipfleet.load.Patience;
+import tipfleet.load.Progress;
+import tipfleet.load.ReplicaUrls;
+import tipfleet.load.Workload;
+import tipfleet.node.SetupException;
+import tipfleet.report.Line;
+import tipfleet.report.Report;
+import tipfleet.report.ReportText;
+import tipfleet.report.ResultFile;
+import tipfleet.report.Results;
 
-@Command(name = "load", hidden = true)
-final class LoadCommand {}
+@Command(
+        name = "load",
+        description = {
+            "Sends queries on a schedule, and checks every answer against a model.",
+            "By default, the standard mix at 1,000 requests/s for 30 s after a warm-up of 5 s. The fleet must be"
+                    + " serving a synthetic ledger. Exits with 1 if any answer was wrong or stale."
+        },
+        subcommands = LoadMergeCommand.class)
+final class LoadCommand implements Callable<Integer> {
+    static final Workload DEFAULTS = Workload.standard(1000, Duration.ofSeconds(30), Duration.ofSeconds(5));
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Query the replicas of the fleet that `up` runs there.")
+    private @Nullable Path fleet;
+
+    @Option(names = "--urls", paramLabel = "URL", split = ",", description = "Query these replicas.")
+    private @Nullable List<String> urls;
+
+    @Option(names = "--urls-file", paramLabel = "FILE", description = "Query the replicas listed there, one to a line.")
+    private @Nullable Path urlsFile;
+
+    @Option(
+            names = "--share",
+            paramLabel = "K/N",
+            defaultValue = "0/1",
+            description = "Query only every Nth of them, from number K.")
+    private String share;
+
+    @Mixin
+    private WorkloadOptions workloadOptions;
+
+    @Option(
+            names = "--start",
+            paramLabel = "INSTANT",
+            description = "When the warm-up ends, as 2027-01-05T14:00:00Z or in seconds since 1970.")
+    private @Nullable String start;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "By default one for each 15,000 requests/s, up to the cores.")
+    private @Nullable Integer threads;
+
+    @Option(
+            names = "--query-seed",
+            paramLabel = "N",
+            description = "Repeats a schedule and its keys; random by default.")
+    private @Nullable Long seed;
+
+    @Option(
+            names = "--hedge-after",
+            paramLabel = "TIME",
+            defaultValue = "100ms",
+            description = "When to ask another replica as well.")
+    private Duration hedge;
+
+    @Option(
+            names = "--attempt-timeout",
+            paramLabel = "TIME",
+            defaultValue = "3s",
+            description = "When to stop waiting for one replica.")
+    private Duration attempt;
+
+    @Option(names = "--give-up-after", paramLabel = "TIME", defaultValue = "5s", description = "When a request fails.")
+    private Duration giveUp;
+
+    @Mixin
+    private RecordOptions recordOptions;
+
+    @Option(
+            names = "--chains",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "With --record, chains of back-to-back reads across the replicas.")
+    private int chains;
+
+    @Override
+    public Integer call() throws Exception {
+        LoadSettings settings = settings();
+        return Interruption.allow(() -> {
+            PrintWriter out = spec.commandLine().getOut();
+            var results = new Results();
+            try (ResultFile file = recordOptions.createResults()) {
+                Consumer<Line> lines = new Progress(out, settings.workload()).andThen(results.newSource()::add);
+                run(settings, file == null ? lines : lines.andThen(file::append), out);
+            }
+            Report report = results.report(List.of());
+            out.print(ReportText.of(report));
+            out.flush();
+            return report.everyAnswerRight() ? 0 : 1;
+        });
+    }
+
+    private static void run(LoadSettings settings, Consumer<Line> lines, PrintWriter out)
+            throws IOException, InterruptedException {
+        try (var ledger = FollowedLedger.of(settings.replicas(), settings.timeToEnd());
+                var run = LoadRun.start(settings, ledger, lines)) {
+            out.printf("Ledger: %s%n", ledger.settings());
+            out.printf(
+                    "Querying %d replicas; measuring from %s%n",
+                    settings.replicas().size(), run.measuredFrom());
+            try {
+                run.await();
+            } catch (InterruptedException e) {
+                out.println("Stopping early");
+            }
+        }
+    }
+
+    private LoadSettings settings() throws IOException {
+        Workload workload = workloadOptions.resolve(DEFAULTS).workload();
+        var replicas = new ArrayList<URI>();
+        if (fleet != null) {
+            FleetFile.read(fleet).nodes(Role.REPLICA).forEach(node -> replicas.add(node.url()));
+        }
+        if (urlsFile != null) {
+            replicas.addAll(ReplicaUrls.read(urlsFile));
+        }
+        if (fleet == null && urlsFile == null && urls == null) {
+            throw new SetupException("name the replicas with --dir, --urls or --urls-file");
+        }
+        LoadSettings.Recording recording = recordOptions.recording(chains);
+        return WorkloadOptions.validated(() -> {
+            Objects.requireNonNullElse(urls, List.<String>of())
+                    .forEach(url -> replicas.add(ReplicaUrls.parse(url.strip())));
+            return new LoadSettings(
+                    ReplicaUrls.Share.parse(share)
+                            .of(replicas.stream().distinct().toList()),
+                    workload,
+                    seed == null ? new SecureRandom().nextLong() : seed,
+                    threads == null ? LoadSettings.threadsFor(workload) : threads,
+                    new Patience(hedge, attempt, giveUp),
+                    start == null ? null : instant(start),
+                    recording);
+        });
+    }
+
+    private static Instant instant(String text) {
+        try {
+            return text.matches("[0-9]{1,10}") ? Instant.ofEpochSecond(Long.parseLong(text)) : Instant.parse(text);
+        } catch (DateTimeParseException e) {
+            throw new IllegalArgumentException("--start must be like 2027-01-05T14:00:00Z, or seconds since 1970", e);
+        }
+    }
+}

@@ -118,9 +118,7 @@ public final class FollowedLedger implements AutoCloseable {
 
     private static void requireHeap(SyntheticName tip, Duration neededFor) {
         LedgerSettings settings = tip.settings();
-        // A fork brings about three blocks in the place of one.
-        long coming = neededFor.dividedBy(settings.interval()) * (100 + 2 * settings.forkPercent()) / 100;
-        long blocks = tip.sequence() + coming + BLOCKS_AHEAD;
+        long blocks = tip.sequence() + settings.blocksIn(neededFor) + BLOCKS_AHEAD;
         long needed = LedgerModel.heapBytes(settings, blocks);
         long heap = Runtime.getRuntime().maxMemory();
         if (needed > heap * 0.9) {

@@ -87,7 +87,7 @@ public final class LoadRun implements AutoCloseable {
         var records = new ArrayList<@Nullable RecordWriter>();
         LoadSettings.Recording recording = settings.recording();
         while (records.size() < threads) {
-            records.add(recording == null ? null : resources.add(newRecord(recording)));
+            records.add(recording == null ? null : resources.add(recording.newWriter()));
         }
         EventLoopGroup loops = Transport.eventLoops("load", threads);
         resources.add(() -> Transport.stop(loops));
@@ -103,10 +103,6 @@ public final class LoadRun implements AutoCloseable {
         CompletableFuture.allOf(
                         clients.stream().map(client -> watched(client.start())).toArray(CompletableFuture[]::new))
                 .thenRunAsync(() -> finished.complete(null), collector);
-    }
-
-    private static RecordWriter newRecord(LoadSettings.Recording recording) throws IOException {
-        return RecordWriter.create(recording.directory(), recording.host(), recording.clockError());
     }
 
     private CompletableFuture<Void> watched(CompletableFuture<Void> work) {

@@ -1,11 +1,13 @@
 package tipfleet.load;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tipfleet.record.RecordWriter;
 
 /**
  * One client's run.
@@ -23,12 +25,19 @@ public record LoadSettings(
         @Nullable Recording recording) {
     private static final int MAX_THREADS = 256;
 
+    /** Well below what a thread can do, so that requests seldom queue in the client. */
+    private static final double RATE_PER_THREAD = 15_000;
+
     /**
      * Asks for every attempt to be written to a record for {@code tipfleet check}.
      *
      * @param chains how many chains of reads to run beside the schedule; each hops over all replicas, ready or not
      */
-    public record Recording(Path directory, String host, Duration clockError, int chains) {}
+    public record Recording(Path directory, String host, Duration clockError, int chains) {
+        public RecordWriter newWriter() throws IOException {
+            return RecordWriter.create(directory, host, clockError);
+        }
+    }
 
     public LoadSettings {
         if (replicas.isEmpty()) {
@@ -38,5 +47,15 @@ public record LoadSettings(
             throw new IllegalArgumentException("the number of threads must be from 1 to " + MAX_THREADS);
         }
         replicas = List.copyOf(replicas);
+    }
+
+    public static int threadsFor(Workload workload) {
+        int most = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+        return Math.clamp((long) Math.ceil(workload.rate() / RATE_PER_THREAD), 1, most);
+    }
+
+    public Duration timeToEnd() {
+        Duration untilStart = start == null ? workload.warmUp() : Duration.between(Instant.now(), start);
+        return untilStart.plus(workload.duration());
     }
 }

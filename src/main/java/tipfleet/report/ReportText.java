@@ -4,7 +4,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A report, or one second of a run, for people to read. */
+/** A report, or a few seconds of a run, for people to read. */
 public final class ReportText {
     private ReportText() {}
 
@@ -19,11 +19,11 @@ public final class ReportText {
     }
 
     /** One line of progress. */
-    public static String progress(Tally tally, long second, long seconds) {
+    public static String progress(String when, Tally tally, int seconds) {
         return format(
                         "%9s  %,9d answers/s  p50 %9s  p99 %9s  p99.9 %9s  serving %3.0f%%  %s",
-                        second < 0 ? "warm-up" : (second + 1) + "/" + seconds + " s",
-                        tally.get(Count.ANSWERED),
+                        when,
+                        tally.get(Count.ANSWERED) / seconds,
                         millis(tally.waitMillis(50)),
                         millis(tally.waitMillis(99)),
                         millis(tally.waitMillis(99.9)),

@@ -145,7 +145,7 @@ public final class Tally {
                 problems());
     }
 
-    static Tally of(Line.Second line) {
+    public static Tally of(Line.Second line) {
         var tally = new Tally(line.second());
         line.counts().forEach(tally::add);
         try {

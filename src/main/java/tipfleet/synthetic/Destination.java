@@ -1,17 +1,25 @@
 package tipfleet.synthetic;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Hash;
+import tipfleet.node.SetupException;
 
 /**
  * A feed, as the publisher needs it. An {@link IOException} means "try again later". A refusal that no retry can cure
- * is an {@link IllegalStateException}.
+ * is a {@link SetupException}.
  */
 public interface Destination {
-    /** The newest block that the fleet has registered, and the tip. Both are empty in a new fleet. */
-    record Progress(Optional<BlockHeader> head, Optional<BlockHeader> tip) {}
+    /**
+     * How far the fleet is.
+     *
+     * @param head the newest block that it has registered
+     * @param missing registered blocks whose bytes the feed has lost, oldest first
+     */
+    record Progress(Optional<BlockHeader> head, Optional<BlockHeader> tip, List<Hash> missing) {}
 
     Progress progress() throws IOException, InterruptedException;
 

@@ -1,8 +1,6 @@
 package tipfleet.synthetic;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,28 +23,16 @@ final class KeptBlocks {
         }
     }
 
-    /** Returns whether the tip has moved. */
-    boolean noteTip(Optional<BlockHeader> newest) {
-        if (newest.isEmpty() || newest.get().equals(tip)) {
-            return false;
-        }
-        tip = newest.get();
-        return true;
+    void noteTip(Optional<BlockHeader> newest) {
+        tip = newest.orElse(tip);
     }
 
-    /** The blocks on the head's chain that are not on the tip's, oldest first. */
-    List<SyntheticBlock> notYetServed() {
-        var served = new HashSet<>(chainOf(tip == null ? null : tip.hash()));
-        return chainOf(head).stream().filter(block -> !served.contains(block)).toList();
+    /** Also true while there is no block at all. */
+    boolean headIsTip() {
+        return head == null || (tip != null && head.equals(tip.hash()));
     }
 
-    private List<SyntheticBlock> chainOf(@Nullable Hash newest) {
-        var chain = new ArrayList<SyntheticBlock>();
-        for (var block = blocks.get(newest);
-                block != null;
-                block = blocks.get(block.header().parent())) {
-            chain.add(block);
-        }
-        return chain.reversed();
+    List<SyntheticBlock> find(List<Hash> hashes) {
+        return hashes.stream().filter(blocks::containsKey).map(blocks::get).toList();
     }
 }

@@ -53,10 +53,15 @@ public record LedgerSettings(long seed, int blockBytes, Duration interval, int f
         return meanPayments() + meanPayments() / 5;
     }
 
+    /** About how many blocks come in that time. A fork brings nearly three in the place of one. */
+    public long blocksIn(Duration time) {
+        return 1 + time.dividedBy(interval) * (100 + 2 * forkPercent) / 100;
+    }
+
     @Override
     public String toString() {
-        return "seed %d, %,d accounts, about %,d payments every %d ms, %d%% forks"
-                .formatted(seed, accounts, meanPayments(), interval.toMillis(), forkPercent);
+        return "seed %d, blocks of %,d bytes every %d ms, %d%% forks, %,d accounts"
+                .formatted(seed, blockBytes, interval.toMillis(), forkPercent, accounts);
     }
 
     private static void requireRange(String name, long value, long min, long max) {

@@ -3,24 +3,24 @@ package tipfleet.synthetic;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.BlockHeader;
+import tipfleet.node.SetupException;
 
 /**
  * Posts a synthetic ledger to a feed in real time, on a thread of its own. It carries on after the newest block that
- * the fleet knows, and outlasts any outage. When the tip stands still, it posts again the blocks that the tip has not
- * reached, since a feed that lost its disk may have had their only copy.
+ * the fleet knows, and outlasts any outage. It keeps each block until the tip has passed it, and posts it again if the
+ * feed loses it.
  */
 public final class Publisher implements AutoCloseable {
     public static final long ENDLESS = Long.MAX_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
     private static final Duration POLL = Duration.ofMillis(250);
-    private static final Duration FIRST_REPOST = Duration.ofSeconds(2);
-    private static final Duration LONGEST_REPOST = Duration.ofSeconds(16);
 
     /** Called on the publisher's thread, once for each new block. */
     public interface Listener {
@@ -38,8 +38,6 @@ public final class Publisher implements AutoCloseable {
     private final Thread thread = Thread.ofPlatform().name("publisher").daemon().unstarted(this::run);
     private volatile boolean paused;
     private long polledNanos = System.nanoTime();
-    private long stillSinceNanos = System.nanoTime();
-    private Duration repostAfter = FIRST_REPOST;
     private boolean feedAway;
 
     private Publisher(LedgerSettings settings, Destination feed, long blockLimit, Listener listener) {
@@ -57,11 +55,20 @@ public final class Publisher implements AutoCloseable {
     }
 
     /**
-     * Completes when the last block is the tip, or on closing. Fails with an {@link IllegalStateException} if the fleet
+     * Completes when the last block is the tip, or on closing. Fails with a {@link SetupException} if the fleet
      * holds another ledger or refuses a block for good.
      */
     public CompletableFuture<Void> finished() {
         return finished;
+    }
+
+    /** Waits for {@link #finished}, and throws what it failed with. */
+    public void await() throws InterruptedException {
+        try {
+            finished.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        }
     }
 
     /** While paused it begins no posting, new or repeated: to the fleet, the ledger is unreachable. */
@@ -114,10 +121,10 @@ public final class Publisher implements AutoCloseable {
 
     private int sequenceOf(BlockHeader head) {
         SyntheticName name = SyntheticName.of(head.hash())
-                .orElseThrow(() -> new IllegalStateException(
+                .orElseThrow(() -> new SetupException(
                         "the fleet's newest block, " + head + ", is not synthetic; publish to a new fleet"));
         if (!name.settings().equals(settings)) {
-            throw new IllegalStateException("the fleet holds another synthetic ledger (%s) than this one (%s); %s"
+            throw new SetupException("the fleet holds another synthetic ledger (%s) than this one (%s); %s"
                     .formatted(name.settings(), settings, "give its settings, or publish to a new fleet"));
         }
         return name.sequence();
@@ -137,21 +144,18 @@ public final class Publisher implements AutoCloseable {
                 tendUntil(System.nanoTime());
             }
             listener.accepted(block);
-            if (kept.notYetServed().isEmpty()) {
-                stillSinceNanos = System.nanoTime();
-            }
             kept.add(block);
         }
-        while (!kept.notYetServed().isEmpty()) {
+        while (!kept.headIsTip()) {
             tendUntil(System.nanoTime() + POLL.toNanos());
         }
     }
 
-    /** Watches the tip until the given time, and for as long as publishing is paused. */
+    /** Watches the feed until the given time, and for as long as publishing is paused. */
     private void tendUntil(long deadlineNanos) throws InterruptedException {
         do {
             if (!paused && System.nanoTime() - polledNanos >= POLL.toNanos()) {
-                repostIfTipStandsStill();
+                repostMissing();
                 polledNanos = System.nanoTime();
             }
             long leftNanos = paused ? POLL.toNanos() : deadlineNanos - System.nanoTime();
@@ -159,29 +163,18 @@ public final class Publisher implements AutoCloseable {
         } while (paused || System.nanoTime() < deadlineNanos);
     }
 
-    private void repostIfTipStandsStill() throws InterruptedException {
+    private void repostMissing() throws InterruptedException {
         try {
-            if (kept.noteTip(feed.progress().tip())) {
-                stillSinceNanos = System.nanoTime();
-                repostAfter = FIRST_REPOST;
+            Destination.Progress progress = feed.progress();
+            kept.noteTip(progress.tip());
+            for (SyntheticBlock block : kept.find(progress.missing())) {
+                if (!paused) {
+                    LOG.info("The feed has lost block {}; posting it again", block.header());
+                    feed.post(block.toBlock());
+                }
             }
         } catch (IOException e) {
-            // The feed is not merely busy but gone, and may come back with an empty disk.
-            repostAfter = FIRST_REPOST;
             awaitFeed(e);
-            return;
-        }
-        if (System.nanoTime() - stillSinceNanos < repostAfter.toNanos()) {
-            return;
-        }
-        for (SyntheticBlock block : kept.notYetServed()) {
-            if (paused || !tryPost(block.toBlock())) {
-                return;
-            }
-        }
-        stillSinceNanos = System.nanoTime();
-        if (repostAfter.compareTo(LONGEST_REPOST) < 0) {
-            repostAfter = repostAfter.multipliedBy(2);
         }
     }
 

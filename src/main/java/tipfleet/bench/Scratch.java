@@ -1,0 +1,38 @@
+package tipfleet.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import tipfleet.node.SetupException;
+import tipfleet.node.Units;
+
+/** A new folder that is deleted on closing. Nothing else in its parent is touched. */
+record Scratch(Path directory) implements AutoCloseable {
+    static Scratch create(Path parent, long neededBytes) throws IOException {
+        long free = Files.getFileStore(Files.createDirectories(parent)).getUsableSpace();
+        if (free < neededBytes) {
+            throw new SetupException("this run needs about %s of disk, and %s has %s free; %s"
+                    .formatted(
+                            Units.formatBytes(neededBytes),
+                            parent,
+                            Units.formatBytes(free),
+                            "give another --dir, or a smaller --duration, --replicas or --block-size"));
+        }
+        return new Scratch(Files.createTempDirectory(parent, "tipfleet-bench-"));
+    }
+
+    static void delete(Path tree) throws IOException {
+        try (Stream<Path> paths = Files.walk(tree)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        delete(directory);
+    }
+}
