@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Peer;
+import tipfleet.control.CoordinatorLinks;
 import tipfleet.ledger.Hash;
 import tipfleet.net.ApiServer;
 import tipfleet.net.LinkHandler;
@@ -32,18 +33,15 @@ import tipfleet.relay.Relay;
 public final class FeedNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedNode.class);
 
-    /** Opens the links to the coordinator's nodes. */
-    public interface Coordinators extends BiFunction<EventLoopGroup, LinkHandler<ToFeed, FromFeed>, AutoCloseable> {}
-
     private final Resources resources = new Resources();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
 
     private FeedNode() {}
 
-    public static FeedNode start(FeedSettings settings, Network network, Coordinators coordinators) throws IOException {
+    public static FeedNode start(FeedSettings settings, Network network) throws IOException {
         FeedNode node = new FeedNode();
         try {
-            node.open(settings, network, coordinators);
+            node.open(settings, network);
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -56,7 +54,7 @@ public final class FeedNode implements AutoCloseable {
         resources.close();
     }
 
-    private void open(FeedSettings settings, Network network, Coordinators coordinators) throws IOException {
+    private void open(FeedSettings settings, Network network) throws IOException {
         DataDirectory data = resources.add(
                 DataDirectory.open(settings.data(), network.credentials().cluster(), "feed"));
         Spool spool = new Spool(data.resolve("blocks"), System::nanoTime);
@@ -65,7 +63,7 @@ public final class FeedNode implements AutoCloseable {
                 new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)));
         Relay relay = resources.add(
                 Relay.start(network, relayPort, eventLoop("relay").next(), new Files(registrar, spool), metrics));
-        resources.add(coordinators.apply(eventLoop("links"), registrar));
+        resources.add(CoordinatorLinks.ofFeed(network, eventLoop("links"), settings.coordinators(), registrar::received, registrar::closed));
         Intake intake = new Intake(registrar, resources.add(new History(network.apiClient())), spool, relay);
         sweepEverySecond(registrar, spool);
         describe(data, registrar, spool);

@@ -2,7 +2,7 @@ package tipfleet.feed;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +16,7 @@ import tipfleet.chain.ChainUpdate;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Verdict;
 import tipfleet.net.ApiException;
-import tipfleet.net.Link;
-import tipfleet.net.LinkHandler;
+import tipfleet.protocol.Outbox;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
 
@@ -25,7 +24,7 @@ import tipfleet.protocol.message.ToFeed;
  * The feed's end of its links to the coordinator: follows the leader, keeps a copy of the chain, and registers blocks.
  * The links' event loop writes its state and requests wait on it, all under one lock that is never held for I/O.
  */
-final class Registrar implements LinkHandler<ToFeed, FromFeed> {
+final class Registrar {
     /** Long enough to sit out an election, so that publishers do not see one. */
     static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -43,9 +42,9 @@ final class Registrar implements LinkHandler<ToFeed, FromFeed> {
     private final Peer self;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition news = lock.newCondition();
-    private final Map<Link<FromFeed>, Long> claimedTerms = new HashMap<>();
+    private final Map<Outbox<FromFeed>, Long> claimedTerms = new LinkedHashMap<>();
     private final List<Registration> pending = new ArrayList<>();
-    private @Nullable Link<FromFeed> leader;
+    private @Nullable Outbox<FromFeed> leader;
     private long chainTerm;
     private volatile Chain chain = Chain.EMPTY;
 
@@ -109,11 +108,7 @@ final class Registrar implements LinkHandler<ToFeed, FromFeed> {
         }
     }
 
-    @Override
-    public void opened(Link<FromFeed> link) {}
-
-    @Override
-    public void received(Link<FromFeed> link, ToFeed message) {
+    void received(Outbox<FromFeed> link, ToFeed message) {
         locked(() -> {
             if (message instanceof ToFeed.Leading || link.equals(leader)) {
                 heed(link, message);
@@ -122,8 +117,7 @@ final class Registrar implements LinkHandler<ToFeed, FromFeed> {
         });
     }
 
-    @Override
-    public void closed(Link<FromFeed> link) {
+    void closed(Outbox<FromFeed> link) {
         locked(() -> {
             claimedTerms.remove(link);
             if (link.equals(leader)) {
@@ -132,7 +126,7 @@ final class Registrar implements LinkHandler<ToFeed, FromFeed> {
         });
     }
 
-    private void heed(Link<FromFeed> link, ToFeed message) {
+    private void heed(Outbox<FromFeed> link, ToFeed message) {
         switch (message) {
             case ToFeed.Leading leading -> {
                 claimedTerms.put(link, leading.term());
@@ -160,14 +154,15 @@ final class Registrar implements LinkHandler<ToFeed, FromFeed> {
         }
     }
 
-    private @Nullable Link<FromFeed> newestClaim() {
+    /** Of two links to one leader, the later is alive: the earlier has broken, and not yet timed out. */
+    private @Nullable Outbox<FromFeed> newestClaim() {
         return claimedTerms.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
+                .reduce((earlier, later) -> later.getValue() >= earlier.getValue() ? later : earlier)
                 .map(Map.Entry::getKey)
                 .orElse(null);
     }
 
-    private void follow(@Nullable Link<FromFeed> link) {
+    private void follow(@Nullable Outbox<FromFeed> link) {
         leader = link;
         current = null;
         if (link != null) {
