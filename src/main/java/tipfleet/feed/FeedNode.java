@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.chain.BlockInfo;
@@ -16,7 +15,6 @@ import tipfleet.chain.Peer;
 import tipfleet.control.CoordinatorLinks;
 import tipfleet.ledger.Hash;
 import tipfleet.net.ApiServer;
-import tipfleet.net.LinkHandler;
 import tipfleet.net.Network;
 import tipfleet.net.Ports;
 import tipfleet.net.Transport;
@@ -24,8 +22,6 @@ import tipfleet.node.DataDirectory;
 import tipfleet.node.Lifecycle;
 import tipfleet.node.Metrics;
 import tipfleet.node.Resources;
-import tipfleet.protocol.message.FromFeed;
-import tipfleet.protocol.message.ToFeed;
 import tipfleet.relay.BlockFiles;
 import tipfleet.relay.Relay;
 
@@ -63,7 +59,8 @@ public final class FeedNode implements AutoCloseable {
                 new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)));
         Relay relay = resources.add(
                 Relay.start(network, relayPort, eventLoop("relay").next(), new Files(registrar, spool), metrics));
-        resources.add(CoordinatorLinks.ofFeed(network, eventLoop("links"), settings.coordinators(), registrar::received, registrar::closed));
+        resources.add(CoordinatorLinks.ofFeed(
+                network, eventLoop("links"), settings.coordinators(), registrar::received, registrar::closed));
         Intake intake = new Intake(registrar, resources.add(new History(network.apiClient())), spool, relay);
         sweepEverySecond(registrar, spool);
         describe(data, registrar, spool);

@@ -28,7 +28,11 @@ public record FeedSettings(String id, Path data, int port, Seats coordinators, l
         long neededBytes = maxRequestBytes * HEAP_BYTES_PER_REQUEST_BYTE;
         if (heapBytes < neededBytes) {
             throw new SetupException("--max-request %s needs a heap of %s, not %s: lower it, or raise -Xmx in %s"
-                    .formatted(Units.formatBytes(maxRequestBytes), Units.formatBytes(neededBytes), Units.formatBytes(heapBytes), "etc/jvm/feed.options"));
+                    .formatted(
+                            Units.formatBytes(maxRequestBytes),
+                            Units.formatBytes(neededBytes),
+                            Units.formatBytes(heapBytes),
+                            "etc/jvm/feed.options"));
         }
     }
 }
