@@ -23,6 +23,7 @@ import tipfleet.chain.Endpoint;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Sources;
 import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Hash;
 import tipfleet.net.Credentials;
 import tipfleet.net.Network;
@@ -31,13 +32,17 @@ import tipfleet.node.Resources;
 
 /** Real relays on loopback, with files of random bytes for blocks. */
 final class TestFleet implements AutoCloseable {
-    record TestBlock(BlockInfo info, byte[] bytes, ChunkDigests manifest) {
+    record TestBlock(BlockInfo info, Bytes content, ChunkDigests manifest) {
+        byte[] bytes() {
+            return content.array();
+        }
+
         static TestBlock of(long seed, int sizeBytes) {
             byte[] bytes = new byte[sizeBytes];
             new SplittableRandom(seed).nextBytes(bytes);
             ChunkDigests manifest = ChunkDigests.of(ByteBuffer.wrap(bytes));
             BlockHeader header = new BlockHeader(seed, new Hash(1, 0, 0, seed), new Hash(2, 0, 0, seed), 0, 0);
-            return new TestBlock(new BlockInfo(header, sizeBytes, manifest.root()), bytes, manifest);
+            return new TestBlock(new BlockInfo(header, sizeBytes, manifest.root()), Bytes.wrap(bytes), manifest);
         }
     }
 
@@ -107,7 +112,7 @@ final class TestFleet implements AutoCloseable {
         }
 
         void store(TestBlock block) throws IOException {
-            stored.put(block.info.hash(), Files.write(path(block), block.bytes));
+            stored.put(block.info.hash(), Files.write(path(block), block.bytes()));
         }
 
         void seed(TestBlock block) throws IOException {
