@@ -1,6 +1,5 @@
 package tipfleet.protocol.leader;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +26,7 @@ public final class Coordinator {
     private final Policy policy;
     private final Effects effects;
     private final Replay log = new Replay();
-    private final Set<Outbox<ToReplica>> replicaLinks = new LinkedHashSet<>();
+    private final ReplicaLinks replicaLinks = new ReplicaLinks();
     private final Feeds feeds;
     private @Nullable Election election;
     private @Nullable Leader leader;
@@ -54,7 +53,7 @@ public final class Coordinator {
             leader.committed(command, outcome, now);
         } else if (log.state().term() == term) {
             leader = new Leader(term, election.at(), policy, log, effects, now);
-            replicaLinks.forEach(link -> link.send(new ToReplica.Announce(term, now)));
+            replicaLinks.announceToAll(term, now);
             feeds.announce(term);
         }
     }
@@ -86,7 +85,7 @@ public final class Coordinator {
     }
 
     public void replicaLinkOpened(Outbox<ToReplica> link, long now) {
-        replicaLinks.add(link);
+        replicaLinks.opened(link);
         if (leader != null) {
             link.send(new ToReplica.Announce(leader.term(), now));
         }
@@ -94,11 +93,12 @@ public final class Coordinator {
 
     /** A closed link proves nothing about the replica, whose lease runs on. */
     public void replicaLinkClosed(Outbox<ToReplica> link) {
-        replicaLinks.remove(link);
+        replicaLinks.closed(link);
     }
 
     public void fromReplica(Outbox<ToReplica> link, ToCoordinator message, long now) {
         if (leader != null) {
+            replicaLinks.heardOn(link);
             switch (message) {
                 case ToCoordinator.Renewal renewal -> leader.renewed(link, renewal, now);
             }
@@ -129,12 +129,13 @@ public final class Coordinator {
     public void tick(long now) {
         if (leader != null) {
             leader.advance(now);
+            replicaLinks.remindTheQuiet(leader.term(), now);
         }
     }
 
     /** When {@link #tick} is next needed, or {@link Timing#NEVER}. Any other call may change it. */
     public long nextDeadlineNanos() {
-        return leader == null ? Timing.NEVER : leader.nextDeadline();
+        return leader == null ? Timing.NEVER : Math.min(leader.nextDeadline(), replicaLinks.nextDeadline());
     }
 
     /** Empty unless this node leads. */

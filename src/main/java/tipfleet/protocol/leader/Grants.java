@@ -106,7 +106,7 @@ final class Grants {
                 log.chain().epoch(),
                 notBefore,
                 until,
-                cut || now - member.heardStamp > NEARLY_SILENT,
+                cut || renewal.arrivedAt() - member.heardStamp > NEARLY_SILENT,
                 log.chain().version(),
                 update));
     }

@@ -71,8 +71,8 @@ public record ImportPlan(
         List<BlockInfo> fetch = new ArrayList<>(wanted.blocks);
         fetch.removeAll(stock.files());
         fetch.addAll(stock.owed());
-        // Behind a gap, or ahead of the chain, a file that looks like nobody's may be a settled block.
-        List<BlockInfo> discard = logGap || stock.applied() > chain.settledCount()
+        // Behind a gap, or before the chain has been heard, a file that looks like nobody's may have been served.
+        List<BlockInfo> discard = logGap || chain.version() == 0 || stock.applied() > chain.settledCount()
                 ? List.of()
                 : stock.files().stream()
                         .filter(file -> !wanted.blocks.contains(file))
