@@ -1,0 +1,138 @@
+package tipfleet.replica;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.BlockInfo;
+import tipfleet.ledger.Hash;
+import tipfleet.node.LowPriority;
+import tipfleet.relay.Relay;
+import tipfleet.store.BlockStore;
+
+/** The blocks on their way from the relay into the store. The importer's thread owns it. */
+final class Downloads {
+    private static final int OLD_BLOCKS_AT_ONCE = 8;
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+    /** An old block that no peer supplies gives its turn to others after this long, and is then tried again. */
+    private static final Duration TURN = Duration.ofSeconds(3);
+
+    private record Download(BlockInfo block, boolean live, long startNanos, CompletableFuture<Void> fetch) {
+        boolean overdue() {
+            return System.nanoTime() - startNanos > TURN.toNanos();
+        }
+    }
+
+    private final BlockStore store;
+    private final Relay relay;
+    private final Stalls stalls;
+    private final Executor importer;
+    private final ExecutorService adders = Executors.newFixedThreadPool(2, LowPriority.threads("add", 0));
+    private final Map<Hash, Download> running = new HashMap<>();
+    private long pausedUntilNanos = System.nanoTime();
+    private @Nullable String trouble;
+
+    /** @param importer runs a task on the owning thread, and then makes a new plan */
+    Downloads(BlockStore store, Relay relay, Stalls stalls, Executor importer) {
+        this.store = store;
+        this.relay = relay;
+        this.stalls = stalls;
+        this.importer = importer;
+    }
+
+    /** Makes the running downloads match the wanted blocks, which are in order of urgency. */
+    void want(List<BlockInfo> wanted, Predicate<BlockInfo> live) {
+        Set<BlockInfo> stillWanted = Set.copyOf(wanted);
+        List.copyOf(running.values()).stream()
+                .filter(download -> !stillWanted.contains(download.block()))
+                .forEach(download -> download.fetch().cancel(false));
+        for (BlockInfo block : wanted) {
+            boolean isLive = live.test(block);
+            if (System.nanoTime() - pausedUntilNanos >= 0
+                    && !running.containsKey(block.hash())
+                    && (isLive || hasRoomForOld())) {
+                start(block, isLive);
+            }
+        }
+    }
+
+    /** Whether peers have been asked for this block for a while, in vain. */
+    boolean overdue(BlockInfo block) {
+        Download download = running.get(block.hash());
+        return download != null && download.overdue();
+    }
+
+    /** Why the last download failed, until one succeeds. */
+    @Nullable
+    String trouble() {
+        return trouble;
+    }
+
+    /** Interrupts the adds under way. The store may be closed once the result has terminated. */
+    ExecutorService stop() {
+        adders.shutdownNow();
+        return adders;
+    }
+
+    private boolean hasRoomForOld() {
+        List<Download> old =
+                running.values().stream().filter(download -> !download.live()).toList();
+        return old.size() < 8 * OLD_BLOCKS_AT_ONCE
+                && old.stream().filter(download -> !download.overdue()).count() < OLD_BLOCKS_AT_ONCE;
+    }
+
+    private void start(BlockInfo block, boolean live) {
+        Path staging;
+        try {
+            staging = store.stagingPath(block);
+        } catch (IOException e) {
+            failed(block, e);
+            return;
+        }
+        CompletableFuture<Void> fetch = live ? relay.fetch(block, staging) : relay.fetchOld(block, staging);
+        running.put(block.hash(), new Download(block, live, System.nanoTime(), fetch));
+        fetch.thenRunAsync(() -> add(block, staging), adders)
+                .whenCompleteAsync((_, failure) -> finished(block, staging, fetch.isCancelled(), failure), importer);
+    }
+
+    private void add(BlockInfo block, Path staging) {
+        try {
+            stalls.await();
+            store.add(block, staging);
+        } catch (IOException | InterruptedException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    private void finished(BlockInfo block, Path staging, boolean cancelled, @Nullable Throwable failure) {
+        running.remove(block.hash());
+        if (failure == null) {
+            trouble = null;
+            return;
+        }
+        if (!cancelled) {
+            failed(block, failure.getCause() == null ? failure : failure.getCause());
+        }
+        try {
+            Files.deleteIfExists(staging);
+        } catch (IOException e) {
+            failed(block, e);
+        }
+    }
+
+    private void failed(BlockInfo block, Throwable cause) {
+        trouble = "cannot store block " + block + ": " + cause.getMessage();
+        pausedUntilNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+    }
+}

@@ -1,0 +1,182 @@
+package tipfleet.replica;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Settled;
+import tipfleet.chain.Sources;
+import tipfleet.net.Network;
+import tipfleet.node.Lifecycle;
+import tipfleet.node.LowPriority;
+import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.protocol.replica.Stock;
+import tipfleet.relay.Relay;
+import tipfleet.store.BlockStore;
+
+/** Keeps the store in step with the chain. After every event, its one thread makes an {@link ImportPlan} and acts on it. */
+final class Importer implements AutoCloseable {
+    /** Timeouts and retries have no timers of their own; they are noticed by the next plan. */
+    private static final long REPLAN_MILLIS = 500;
+
+    /**
+     * Where importing stands after a plan.
+     *
+     * @param holdings null while the store cannot be vouched for
+     * @param applied the entries of the settled log that the store has applied
+     * @param damagedBlocks stored blocks whose files must be fetched again
+     */
+    record Progress(
+            Chain chain,
+            @Nullable Holdings holdings,
+            long applied,
+            long retainedBytes,
+            int damagedBlocks,
+            @Nullable String trouble) {
+        static final Progress NONE = new Progress(Chain.EMPTY, null, 0, 0, 0, null);
+    }
+
+    private final BlockStore store;
+    private final ImportPlan.Limits limits;
+    private final Consumer<Progress> onProgress;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, LowPriority.threads("import", 0), new ThreadPoolExecutor.DiscardPolicy());
+    private final Downloads downloads;
+    private final PeerLog peerLog;
+    private final Merger merger;
+
+    private volatile Chain chain = Chain.EMPTY;
+    private List<Settled> unapplied = List.of();
+
+    Importer(
+            BlockStore store,
+            Relay relay,
+            Network network,
+            EpochFile epochs,
+            Stalls stalls,
+            ImportPlan.Limits limits,
+            Consumer<Progress> onProgress) {
+        this.store = store;
+        this.limits = limits;
+        this.onProgress = onProgress;
+        downloads = new Downloads(store, relay, stalls, this::thenPlan);
+        peerLog = new PeerLog(
+                network,
+                this::thenPlan,
+                page -> unapplied =
+                        Stream.concat(unapplied.stream(), page.stream()).toList());
+        merger = new Merger(store, epochs, () -> thenPlan(() -> {}));
+    }
+
+    void start() {
+        merger.start();
+        thread.scheduleWithFixedDelay(Lifecycle.orCrash(this::plan), 0, REPLAN_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void chainChanged(Chain newest) {
+        chain = newest;
+        thenPlan(() -> {});
+    }
+
+    void sourcesChanged(Sources sources) {
+        peerLog.peers(sources.serving().isEmpty() ? sources.relays() : sources.serving());
+    }
+
+    void storeDamaged() {
+        thenPlan(merger::wake);
+    }
+
+    /** Returns when no thread of the importer uses the store any more. */
+    @Override
+    public void close() {
+        thread.close();
+        merger.close();
+        downloads.stop().close();
+    }
+
+    private void thenPlan(Runnable event) {
+        thread.execute(Lifecycle.orCrash(() -> {
+            event.run();
+            plan();
+        }));
+    }
+
+    private void plan() {
+        Chain planned = chain;
+        BlockStore.Inventory inventory = store.inventory();
+        Stock stock = new Stock(
+                inventory.settledCount(), unapplied, Set.copyOf(inventory.unsettled()), inventory.damaged());
+        ImportPlan plan = ImportPlan.of(planned, stock, limits);
+        unapplied = plan.unapplied();
+        if (stock.applied() == 0) {
+            nameOrigin(planned);
+        }
+
+        // Before the coordinator has spoken, the empty chain says nothing about which files are needed.
+        String discardTrouble = planned.root() == null || inventory.recovering() ? null : discard(plan.discard());
+        downloads.want(
+                inventory.recovering() ? inventory.damaged() : plan.fetch(),
+                block -> planned.find(block.hash()) != null);
+        merger.offer(applicable(stock.files()));
+        boolean readsLog = plan.logGap() && !inventory.recovering() && unapplied.size() < PeerApi.PAGE_ENTRIES;
+        if (readsLog) {
+            peerLog.read(stock.applied() + unapplied.size());
+        }
+
+        String trouble = Stream.of(
+                        discardTrouble, downloads.trouble(), merger.trouble(), readsLog ? peerLog.trouble() : null)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        onProgress.accept(new Progress(
+                planned,
+                inventory.recovering() ? null : plan.holdings(),
+                stock.applied(),
+                plan.retainedBytes(),
+                stock.owed().size(),
+                trouble));
+    }
+
+    /** The first block's parent is the chain's root until something settles, and then the first entry's parent. */
+    private void nameOrigin(Chain planned) {
+        if (!unapplied.isEmpty()) {
+            store.begin(unapplied.getFirst().block().parent());
+        } else if (planned.settledCount() == 0 && planned.root() != null) {
+            store.begin(planned.root().hash());
+        }
+    }
+
+    /** An abandoned block that no peer supplies is passed over, and stays owed: it must not stop the final chain. */
+    private List<Settled> applicable(Set<BlockInfo> files) {
+        List<Settled> entries = new ArrayList<>();
+        for (Settled entry : unapplied) {
+            if (!files.contains(entry.block()) && !(entry.abandoned() && downloads.overdue(entry.block()))) {
+                break;
+            }
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    /** Returns what went wrong, if anything. */
+    private @Nullable String discard(List<BlockInfo> blocks) {
+        try {
+            for (BlockInfo block : blocks) {
+                store.discard(block.hash());
+            }
+            return null;
+        } catch (IOException e) {
+            return "cannot delete a block: " + e.getMessage();
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package tipfleet.replica;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Settled;
+import tipfleet.ledger.Hash;
+import tipfleet.net.ApiCall;
+import tipfleet.net.ApiClient;
+import tipfleet.net.ApiException;
+import tipfleet.net.ApiServer;
+import tipfleet.node.Units;
+import tipfleet.store.BlockStore;
+
+/** The routes on a replica's internal port. */
+final class PeerApi {
+    static final int PAGE_ENTRIES = 512;
+
+    private PeerApi() {}
+
+    static void addStoreRoutes(ApiServer server, BlockStore store) {
+        server.route("GET", "/v1/settled", call -> {
+            long from = call.parameter("from", Long::parseLong);
+            if (from < 0) {
+                throw ApiException.badRequest("from: expected 0 or more");
+            }
+            call.respondJson(200, store.settled(from, PAGE_ENTRIES));
+        });
+        server.route("GET", "/v1/stored/*", call -> describe(call, store));
+    }
+
+    static void addDrillRoutes(ApiServer server, Stalls stalls) {
+        server.route("POST", "/v1/drills/stall-imports", call -> {
+            Duration duration = call.parameter("for", Units::duration);
+            stalls.stallFor(duration);
+            call.respondJson(200, Map.of("stalledMillis", duration.toMillis()));
+        });
+    }
+
+    /** The client's side of {@code /v1/settled}. */
+    static List<Settled> settled(ApiClient api, Peer peer, long from, Duration timeout)
+            throws IOException, InterruptedException {
+        return List.of(api.get(api.uri(peer.api(), "/v1/settled?from=" + from), Settled[].class, timeout));
+    }
+
+    private static void describe(ApiCall call, BlockStore store) throws IOException {
+        BlockInfo block = store.info(call.segment(2, Hash::parse));
+        if (block == null) {
+            throw new ApiException(404, "not_found", "this replica has no such block");
+        }
+        call.respondJson(200, block);
+    }
+}

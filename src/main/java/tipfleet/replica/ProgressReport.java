@@ -1,0 +1,69 @@
+package tipfleet.replica;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.chain.Tip;
+import tipfleet.node.Metrics;
+
+/** Tells the operator how importing goes: in metrics, in the log, and in a line for the fleet's status. */
+final class ProgressReport {
+    private static final Logger LOG = LoggerFactory.getLogger(ProgressReport.class);
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(2);
+
+    private final String id;
+    private volatile Importer.Progress latest = Importer.Progress.NONE;
+    private @Nullable String logged;
+    private long loggedNanos = System.nanoTime() - LOG_INTERVAL.toNanos();
+
+    ProgressReport(String id, PrometheusRegistry registry) {
+        this.id = id;
+        Metrics.gauge(registry, "tipfleet_replica_tip_height", "The height of the last tip heard of.", this::height);
+        Metrics.gauge(
+                registry,
+                "tipfleet_retained_bytes",
+                "Block files that are neither merged nor archived.",
+                () -> latest.retainedBytes());
+        Metrics.gauge(
+                registry,
+                "tipfleet_replica_unapplied_blocks",
+                "Settled blocks still to be copied or merged.",
+                () -> latest.chain().settledCount() - latest.applied());
+        Metrics.gauge(
+                registry,
+                "tipfleet_replica_damaged_blocks",
+                "Stored blocks whose files must be fetched again.",
+                () -> latest.damagedBlocks());
+        Metrics.gauge(
+                registry,
+                "tipfleet_replica_import_trouble",
+                "1 while the disk or the peers keep this replica from importing; its log says why.",
+                () -> latest.trouble() == null ? 0 : 1);
+    }
+
+    /** Returns the line for the fleet's status, or null when all is well. One thread calls this. */
+    @Nullable
+    String update(Importer.Progress progress) {
+        latest = progress;
+        String line = progress.trouble();
+        long total = progress.chain().settledCount();
+        if (line == null && progress.holdings() == null && progress.applied() < total) {
+            line = "catching up: %d of %d settled blocks (%d%%)"
+                    .formatted(progress.applied(), total, 100 * progress.applied() / total);
+        }
+        if (!Objects.equals(line, logged) && System.nanoTime() - loggedNanos >= LOG_INTERVAL.toNanos()) {
+            LOG.info("{}: {}", id, line == null ? "importing normally" : line);
+            logged = line;
+            loggedNanos = System.nanoTime();
+        }
+        return line;
+    }
+
+    private double height() {
+        Tip tip = latest.chain().tip();
+        return tip == null ? Double.NaN : tip.block().height();
+    }
+}

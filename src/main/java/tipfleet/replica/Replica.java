@@ -1,0 +1,147 @@
+package tipfleet.replica;
+
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Sources;
+import tipfleet.control.CoordinatorLinks;
+import tipfleet.ledger.Hash;
+import tipfleet.net.ApiServer;
+import tipfleet.net.Network;
+import tipfleet.net.Ports;
+import tipfleet.node.DataDirectory;
+import tipfleet.node.Metrics;
+import tipfleet.node.Resources;
+import tipfleet.query.QueryLimits;
+import tipfleet.query.QueryServer;
+import tipfleet.relay.BlockFiles;
+import tipfleet.relay.Relay;
+import tipfleet.rpc.JsonRpc;
+import tipfleet.store.BlockStore;
+
+/** One replica: opens its parts, joins them up, and closes them in an order that fails no request. */
+public final class Replica implements AutoCloseable {
+    private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(1);
+
+    private final Resources parts;
+    private final ReplicaSettings settings;
+    private final BlockStore store;
+    private final EpochFile epochs;
+    private final Relay relay;
+    private final Importer importer;
+    private final SessionHost session;
+    private final QueryServer queries;
+    private final ProgressReport report;
+    private final WarmUp warmUp;
+
+    private Replica(ReplicaSettings settings, Network network, ReplicaLoops loops, Resources parts) throws IOException {
+        this.settings = settings;
+        this.parts = parts;
+        PrometheusRegistry metrics = new PrometheusRegistry();
+        DataDirectory data = parts.add(
+                DataDirectory.open(settings.data(), network.credentials().cluster(), "replica"));
+        Metrics.diskFree(metrics, data);
+        CompletableFuture<Importer> repairer = new CompletableFuture<>();
+        store = parts.add(
+                BlockStore.open(data.path(), settings.store(), () -> repairer.thenAccept(Importer::storeDamaged)));
+        epochs = new EpochFile(data.resolve("epoch"), settings.forgetEpoch());
+        report = new ProgressReport(settings.id(), metrics);
+        warmUp = new WarmUp(store, settings.warmUp());
+
+        Stalls stalls = new Stalls(settings.drills());
+        ApiServer peerApi = parts.add(ApiServer.bindInternal(network, Ports.internal(settings.port())));
+        PeerApi.addStoreRoutes(peerApi, store);
+        if (settings.drills() != null) {
+            PeerApi.addDrillRoutes(peerApi, stalls);
+        }
+        relay = parts.add(Relay.start(
+                network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
+        importer = parts.add(
+                new Importer(store, relay, network, epochs, stalls, settings.retention(), this::progressed));
+
+        EventLoop control = loops.control().next();
+        Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());
+        session = new SessionHost(self, settings.readMode(), epochs.reached(), control, store, new Wiring());
+        queries = QueryServer.start(
+                network.listenAddress(settings.port()),
+                QueryLimits.DEFAULT,
+                session.gate(),
+                new JsonRpc(),
+                metrics,
+                loops.queries());
+
+        peerApi.start();
+        importer.start();
+        repairer.complete(importer);
+        parts.add(CoordinatorLinks.forReplica(network, control, settings.coordinators(), session::receive));
+    }
+
+    /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
+    public static Replica start(ReplicaSettings settings, Network network, ReplicaLoops loops) throws IOException {
+        Resources parts = new Resources();
+        try {
+            return new Replica(settings, network, loops, parts);
+        } catch (IOException | RuntimeException e) {
+            parts.close();
+            throw e;
+        }
+    }
+
+    /** Turns unready, finishes its requests, returns its lease, and only then stops importing. */
+    @Override
+    public void close() {
+        try (parts) {
+            queries.drain();
+            Thread.sleep(session.gate().ready() ? settings.drainTime() : Duration.ZERO);
+            queries.close();
+            session.leave(LEAVE_PATIENCE);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void progressed(Importer.Progress progress) {
+        session.report(warmUp.allows(progress) ? progress.holdings() : null, report.update(progress));
+    }
+
+    private final class Wiring implements SessionHost.Listener {
+        @Override
+        public void chainChanged(Chain chain) {
+            importer.chainChanged(chain);
+        }
+
+        @Override
+        public void sourcesChanged(Sources sources) {
+            relay.sources(sources);
+            importer.sourcesChanged(sources);
+        }
+
+        @Override
+        public void tipChanged() {
+            queries.tipChanged();
+        }
+
+        @Override
+        public void epochReached(long epoch) {
+            epochs.reach(epoch);
+        }
+    }
+
+    private record StoredFiles(BlockStore store) implements BlockFiles {
+        @Override
+        public Optional<Path> find(Hash block) {
+            return store.has(block) ? Optional.of(store.path(block)) : Optional.empty();
+        }
+
+        @Override
+        public void damaged(Hash block) {
+            store.suspect(block);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package tipfleet.replica;
+
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Sources;
+import tipfleet.node.Lifecycle;
+import tipfleet.node.MonotonicClock;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.replica.Confirmation;
+import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.protocol.replica.ReplicaSession;
+import tipfleet.protocol.replica.SessionEffects;
+import tipfleet.store.BlockStore;
+
+/** Runs the {@link ReplicaSession} on the control loop, with a clock and a timer. Nothing here may block. */
+final class SessionHost {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionHost.class);
+
+    /** What the rest of the replica hears, on the control loop. */
+    interface Listener {
+        void chainChanged(Chain chain);
+
+        void sourcesChanged(Sources sources);
+
+        /** A new tip may be admitted now, or is about to be. */
+        void tipChanged();
+
+        void epochReached(long epoch);
+    }
+
+    private final String id;
+    private final EventLoop loop;
+    private final Listener listener;
+    private final Gate gate;
+    private final ReplicaSession session;
+    private final CountDownLatch left = new CountDownLatch(1);
+    private @Nullable Future<?> timer;
+    private long timerDeadline = Timing.NEVER;
+    private long chainEpoch;
+    private long permitEpoch;
+
+    SessionHost(Peer self, ReadMode mode, long highestEpoch, EventLoop loop, BlockStore store, Listener listener) {
+        this.id = self.id();
+        this.loop = loop;
+        this.listener = listener;
+        session = new ReplicaSession(self, new SecureRandom().nextLong(), mode, highestEpoch, new Effects());
+        gate = new Gate(store, callback -> submit(now -> session.confirm(callback, now)));
+    }
+
+    Gate gate() {
+        return gate;
+    }
+
+    /** Must be called on the control loop. */
+    void receive(Outbox<ToCoordinator> link, ToReplica message) {
+        step(now -> session.receive(link, message, now));
+    }
+
+    /** Tells the coordinator what is held, and what keeps this replica from holding more. */
+    void report(@Nullable Holdings holdings, @Nullable String trouble) {
+        submit(now -> {
+            if (holdings == null) {
+                gate.releaseLatest();
+            }
+            session.troubleChanged(trouble);
+            session.holdingsChanged(holdings, now);
+        });
+    }
+
+    /** Returns the lease, so that the tip need not wait for it to run out, and lets go of every snapshot. */
+    void leave(Duration patience) throws InterruptedException {
+        submit(now -> {
+            session.leave(now);
+            gate.releaseLatest();
+        });
+        if (!left.await(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+            LOG.info("{}: no leader took the lease back; it will run out", id);
+        }
+    }
+
+    private void submit(LongConsumer event) {
+        loop.execute(Lifecycle.orCrash(() -> step(event)));
+    }
+
+    private void step(LongConsumer event) {
+        event.accept(MonotonicClock.nanos());
+        long deadline = session.nextDeadlineNanos();
+        // An early tick does no harm, so the timer is only ever brought forward.
+        if (deadline < timerDeadline) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            timerDeadline = deadline;
+            timer = loop.schedule(
+                    Lifecycle.orCrash(this::tick), deadline - MonotonicClock.nanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void tick() {
+        timer = null;
+        timerDeadline = Timing.NEVER;
+        step(session::tick);
+    }
+
+    private final class Effects implements SessionEffects {
+        @Override
+        public void chainChanged(Chain chain) {
+            if (chain.epoch() != chainEpoch) {
+                chainEpoch = chain.epoch();
+                gate.releaseLatest();
+                listener.tipChanged();
+            }
+            listener.chainChanged(chain);
+        }
+
+        @Override
+        public void sourcesChanged(Sources sources) {
+            listener.sourcesChanged(sources);
+        }
+
+        @Override
+        public void permitChanged(@Nullable ReadPermit permit) {
+            gate.permitChanged(permit);
+            if (permit != null && permit.tip().epoch() != permitEpoch) {
+                permitEpoch = permit.tip().epoch();
+                listener.tipChanged();
+            }
+        }
+
+        @Override
+        public void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal) {
+            gate.refusalChanged(refusal);
+            LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
+        }
+
+        @Override
+        public void epochReached(long epoch) {
+            listener.epochReached(epoch);
+        }
+
+        @Override
+        public void left() {
+            left.countDown();
+        }
+    }
+}
