@@ -13,15 +13,15 @@ import tipfleet.store.StoreSettings;
 
 /** The options of a replica, beyond those of every node. */
 final class ReplicaOptions {
-    static final String DEFAULT_TIP_READ = "confirm";
+    static final ReadMode DEFAULT_TIP_READ = ReadMode.CONFIRM;
     static final String TIP_READ = "How a replica learns that its tip is the present one: lease, which answers at once,"
             + " or confirm, which asks the coordinator and suits hosts whose clocks can freeze.";
 
     @Mixin
     private CoordinatorsOption coordinators;
 
-    @Option(names = "--tip-read", defaultValue = DEFAULT_TIP_READ, paramLabel = "MODE", description = TIP_READ)
-    private ReadMode tipRead;
+    @Option(names = "--tip-read", paramLabel = "MODE", description = TIP_READ)
+    private ReadMode tipRead = DEFAULT_TIP_READ;
 
     @Option(
             names = "--retained-bytes",
@@ -56,7 +56,8 @@ final class ReplicaOptions {
     @Option(
             names = "--forget-epoch",
             paramLabel = "N",
-            description = "Follow a coordinator that has lost the tips up to this epoch. Clients may see the tip go back.")
+            description =
+                    "Follow a coordinator that has lost the tips up to this epoch. Clients may see the tip go back.")
     private @Nullable Long forgetEpoch;
 
     @Option(names = "--drills", description = "Let fault tests stall this replica's imports through its internal port.")

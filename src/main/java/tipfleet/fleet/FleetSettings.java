@@ -40,10 +40,14 @@ public record FleetSettings(
         arguments = Map.copyOf(arguments);
     }
 
+    public FleetSettings(Path directory, int replicas, int coordinators, int basePort) {
+        this(directory, replicas, coordinators, basePort, false, Map.of());
+    }
+
     /** A fleet on ports that are free now. */
     public static FleetSettings onFreePorts(Path directory, int replicas, int coordinators) {
         int basePort = FreePorts.findRange(portCount(replicas, coordinators));
-        return new FleetSettings(directory, replicas, coordinators, basePort, false, Map.of());
+        return new FleetSettings(directory, replicas, coordinators, basePort);
     }
 
     public FleetSettings withOwnAddresses() {

@@ -38,8 +38,7 @@ public final class LocalFleet implements AutoCloseable {
         LocalFleet fleet = open(settings);
         boolean started = false;
         try {
-            fleet.nodes.forEach(LocalNode::start);
-            fleet.awaitListening();
+            fleet.startAll();
             started = true;
             return fleet;
         } finally {
@@ -72,6 +71,14 @@ public final class LocalFleet implements AutoCloseable {
                 lock.close();
             }
         }
+    }
+
+    /** Starts every node of a fleet that was opened, and returns once they all listen. */
+    public void startAll() throws IOException, InterruptedException {
+        synchronized (this) {
+            nodes.forEach(LocalNode::start);
+        }
+        awaitListening();
     }
 
     /** Waits until every node listens, and then writes fleet.json. */
@@ -166,6 +173,9 @@ public final class LocalFleet implements AutoCloseable {
                 "--credentials", FleetFile.credentials(settings.directory()).toString()));
         command.addAll(List.of("--host", endpoint.host(), "--port", Integer.toString(endpoint.port())));
         command.addAll(List.of("--coordinators", members));
+        if (role == Role.COORDINATOR && settings.replicas() == 1) {
+            command.addAll(List.of("--min-copies", "1"));
+        }
         command.addAll(settings.arguments(role));
         return new LocalNode(
                 new FleetFile.Node(id, role, 0, URI.create("http://" + endpoint), data, List.copyOf(command)),

@@ -15,9 +15,15 @@ public final class Lifecycle {
     /** Starts a node and waits. SIGTERM or SIGINT closes it; a thread that dies of an exception ends the process. */
     public static void run(Callable<? extends AutoCloseable> start) throws Exception {
         Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
-        AutoCloseable node = start.call();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+        closeOnSignal(start.call());
         new CountDownLatch(1).await();
+    }
+
+    /** On SIGTERM or SIGINT, closes {@code running} and exits. Returns the means to call that off. */
+    public static AutoCloseable closeOnSignal(AutoCloseable running) {
+        Thread hook = new Thread(() -> stop(running), "stop");
+        Runtime.getRuntime().addShutdownHook(hook);
+        return () -> Runtime.getRuntime().removeShutdownHook(hook);
     }
 
     /** Ends the process at once. After a broken invariant, recovering from disk is safer than carrying on. */

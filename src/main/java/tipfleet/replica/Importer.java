@@ -114,8 +114,8 @@ final class Importer implements AutoCloseable {
     private void plan() {
         Chain planned = chain;
         BlockStore.Inventory inventory = store.inventory();
-        Stock stock = new Stock(
-                inventory.settledCount(), unapplied, Set.copyOf(inventory.unsettled()), inventory.damaged());
+        Stock stock =
+                new Stock(inventory.settledCount(), unapplied, Set.copyOf(inventory.unsettled()), inventory.damaged());
         ImportPlan plan = ImportPlan.of(planned, stock, limits);
         unapplied = plan.unapplied();
         if (stock.applied() == 0) {

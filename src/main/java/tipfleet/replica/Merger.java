@@ -106,7 +106,9 @@ final class Merger implements AutoCloseable {
 
     private boolean settleNext() throws IOException {
         List<Settled> entries = ready;
-        long index = entries.isEmpty() ? -1 : store.settledCount() - entries.getFirst().sequence();
+        long index = entries.isEmpty()
+                ? -1
+                : store.settledCount() - entries.getFirst().sequence();
         if (index < 0 || index >= entries.size()) {
             return false;
         }

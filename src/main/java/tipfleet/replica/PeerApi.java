@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Settled;
@@ -21,7 +22,7 @@ final class PeerApi {
 
     private PeerApi() {}
 
-    static void addStoreRoutes(ApiServer server, BlockStore store) {
+    static void addStoreRoutes(ApiServer server, BlockStore store, BooleanSupplier caughtUp) {
         server.route("GET", "/v1/settled", call -> {
             long from = call.parameter("from", Long::parseLong);
             if (from < 0) {
@@ -29,7 +30,7 @@ final class PeerApi {
             }
             call.respondJson(200, store.settled(from, PAGE_ENTRIES));
         });
-        server.route("GET", "/v1/stored/*", call -> describe(call, store));
+        server.route("GET", "/v1/stored/*", call -> describe(call, store, caughtUp.getAsBoolean()));
     }
 
     static void addDrillRoutes(ApiServer server, Stalls stalls) {
@@ -46,10 +47,10 @@ final class PeerApi {
         return List.of(api.get(api.uri(peer.api(), "/v1/settled?from=" + from), Settled[].class, timeout));
     }
 
-    private static void describe(ApiCall call, BlockStore store) throws IOException {
+    private static void describe(ApiCall call, BlockStore store, boolean caughtUp) throws IOException {
         BlockInfo block = store.info(call.segment(2, Hash::parse));
         if (block == null) {
-            throw new ApiException(404, "not_found", "this replica has no such block");
+            throw caughtUp ? new ApiException(404, "not_found", "this replica has no such block") : new ApiException(503, "catching_up", "this replica lacks part of the history");
         }
         call.respondJson(200, block);
     }

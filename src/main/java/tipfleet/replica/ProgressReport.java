@@ -62,6 +62,12 @@ final class ProgressReport {
         return line;
     }
 
+    /** Whether the store has every block of the final chain, so that a miss means that there is no such block. */
+    boolean hasAllHistory() {
+        Importer.Progress progress = latest;
+        return progress.holdings() != null && progress.chain().root() != null && progress.damagedBlocks() == 0;
+    }
+
     private double height() {
         Tip tip = latest.chain().tip();
         return tip == null ? Double.NaN : tip.block().height();

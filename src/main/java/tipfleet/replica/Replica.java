@@ -56,14 +56,14 @@ public final class Replica implements AutoCloseable {
 
         Stalls stalls = new Stalls(settings.drills());
         ApiServer peerApi = parts.add(ApiServer.bindInternal(network, Ports.internal(settings.port())));
-        PeerApi.addStoreRoutes(peerApi, store);
+        PeerApi.addStoreRoutes(peerApi, store, report::hasAllHistory);
         if (settings.drills() != null) {
             PeerApi.addDrillRoutes(peerApi, stalls);
         }
         relay = parts.add(Relay.start(
                 network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
-        importer = parts.add(
-                new Importer(store, relay, network, epochs, stalls, settings.retention(), this::progressed));
+        importer =
+                parts.add(new Importer(store, relay, network, epochs, stalls, settings.retention(), this::progressed));
 
         EventLoop control = loops.control().next();
         Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());

@@ -12,7 +12,7 @@ public record ReplicaLoops(EventLoopGroup control, EventLoopGroup relay, EventLo
         return new ReplicaLoops(
                 Transport.eventLoops("control", controlThreads),
                 Transport.eventLoops("relay", relayThreads),
-                QueryServer.newEventLoops(queryThreads));
+                Transport.eventLoops("query", queryThreads));
     }
 
     @Override

@@ -38,7 +38,8 @@ final class WarmUp {
             done = true;
             return true;
         }
-        Snapshot snapshot = progress.holdings() == null ? null : store.pin(tip.block().hash(), tip.finalHeight());
+        Snapshot snapshot =
+                progress.holdings() == null ? null : store.pin(tip.block().hash(), tip.finalHeight());
         if (snapshot != null) {
             started = true;
             Thread.ofPlatform().daemon().name("warm-up").start(() -> run(snapshot));
