@@ -36,7 +36,8 @@ final class TipTicker {
                 .map(FleetView.Block::height)
                 .toList();
         if (!abandoned.isEmpty()) {
-            String heights = String.join(", ", abandoned.stream().map(String::valueOf).toList());
+            String heights =
+                    String.join(", ", abandoned.stream().map(String::valueOf).toList());
             lines.add("|\\   fork after %d: abandons %s".formatted(abandoned.getFirst() - 1, heights));
         }
         shownChain = view.blocks().stream().filter(FleetView.Block::onTipChain).toList();
@@ -47,7 +48,8 @@ final class TipTicker {
         }
         shownTip = tip;
         view.alarms().stream()
-                .filter(alarm -> shownAlarms.stream().noneMatch(shown -> shown.code().equals(alarm.code())))
+                .filter(alarm ->
+                        shownAlarms.stream().noneMatch(shown -> shown.code().equals(alarm.code())))
                 .forEach(alarm -> lines.add("!    " + alarm.message()));
         shownAlarms = view.alarms();
 

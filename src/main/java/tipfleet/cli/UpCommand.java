@@ -76,7 +76,8 @@ final class UpCommand implements Callable<Integer> {
         UpSettings settings = settings();
         LedgerSettings synthetic = settings.synthetic();
         // The signal handler is there before any node starts, so that a signal during the start leaves none behind.
-        try (Resources open = new Resources(); AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
+        try (Resources open = new Resources();
+                AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
             LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir)));
             settings.save(dir);
             Optional<URI> balancer = Balancer.start(fleet).map(open::add).map(Balancer::url);
@@ -85,13 +86,15 @@ final class UpCommand implements Callable<Integer> {
             ApiClient api = open.add(new ApiClient(fleet.credentials()));
             Optional<Publisher> publisher = Optional.empty();
             if (settings.ledger() == UpSettings.Ledger.SYNTHETIC) {
-                FeedDestination feed = new FeedDestination(new FeedClient(api, fleet.feed().url()));
+                FeedDestination feed =
+                        new FeedDestination(new FeedClient(api, fleet.feed().url()));
                 publisher = Optional.of(
                         open.add(Publisher.start(synthetic, feed, settings.blockLimit(), new Publisher.Listener() {})));
             }
             introduce(settings, fleet, balancer);
             AdminClient admin = new AdminClient(
-                    api, fleet.nodes(Role.COORDINATOR).stream().map(LocalNode::url).toList());
+                    api,
+                    fleet.nodes(Role.COORDINATOR).stream().map(LocalNode::url).toList());
             publisher.ifPresent(UpCommand::reportEnd);
             watch(admin);
             return 0;
@@ -142,8 +145,7 @@ final class UpCommand implements Callable<Integer> {
             return;
         }
         String account = new Derived(settings.seed()).address(0).toString();
-        System.out.printf(
-                """
+        System.out.printf("""
                 Ledger:       synthetic, %2$s every %3$d ms
 
                 Try:
@@ -152,8 +154,7 @@ final class UpCommand implements Callable<Integer> {
                   curl '%1$s/v1/accounts/%4$s/transactions?limit=2'
                   curl -N %1$s/v1/stream
 
-                """,
-                url, Units.formatBytes(settings.blockBytes()), settings.blockIntervalMillis(), account);
+                """, url, Units.formatBytes(settings.blockBytes()), settings.blockIntervalMillis(), account);
     }
 
     private static void reportEnd(Publisher publisher) {

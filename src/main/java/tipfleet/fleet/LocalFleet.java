@@ -21,6 +21,7 @@ public final class LocalFleet implements AutoCloseable {
     private final Credentials credentials;
     private final DataDirectory lock;
     private final List<LocalNode> nodes = new ArrayList<>();
+    private boolean closed;
 
     private LocalFleet(FleetSettings settings, Credentials credentials, DataDirectory lock) {
         this.settings = settings;
@@ -76,7 +77,9 @@ public final class LocalFleet implements AutoCloseable {
     /** Starts every node of a fleet that was opened, and returns once they all listen. */
     public void startAll() throws IOException, InterruptedException {
         synchronized (this) {
-            nodes.forEach(LocalNode::start);
+            if (!closed) {
+nodes.forEach(LocalNode::start);
+}
         }
         awaitListening();
     }
@@ -136,6 +139,7 @@ public final class LocalFleet implements AutoCloseable {
     /** Stops every node that this object started. The coordinators go last, to take the replicas' leases back. */
     @Override
     public synchronized void close() {
+closed = true;
         LocalNode.stopAll(
                 nodes.stream().filter(node -> node.role() != Role.COORDINATOR).toList());
         LocalNode.stopAll(nodes(Role.COORDINATOR));

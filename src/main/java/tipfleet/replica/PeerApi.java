@@ -50,7 +50,9 @@ final class PeerApi {
     private static void describe(ApiCall call, BlockStore store, boolean caughtUp) throws IOException {
         BlockInfo block = store.info(call.segment(2, Hash::parse));
         if (block == null) {
-            throw caughtUp ? new ApiException(404, "not_found", "this replica has no such block") : new ApiException(503, "catching_up", "this replica lacks part of the history");
+            throw caughtUp
+                    ? new ApiException(404, "not_found", "this replica has no such block")
+                    : new ApiException(503, "catching_up", "this replica lacks part of the history");
         }
         call.respondJson(200, block);
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tipfleet.chain.Chain;
+import tipfleet.chain.Endpoint;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Sources;
 import tipfleet.control.CoordinatorLinks;
@@ -69,7 +70,7 @@ public final class Replica implements AutoCloseable {
         Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());
         session = new SessionHost(self, settings.readMode(), epochs.reached(), control, store, new Wiring());
         queries = QueryServer.start(
-                network.listenAddress(settings.port()),
+                new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
                 QueryLimits.DEFAULT,
                 session.gate(),
                 new JsonRpc(),

@@ -2,7 +2,6 @@ package tipfleet.replica;
 
 import io.netty.channel.EventLoopGroup;
 import tipfleet.net.Transport;
-import tipfleet.query.QueryServer;
 
 /** A replica's event loops. They are apart so that neither block bytes nor a cold read can delay a renewal. */
 public record ReplicaLoops(EventLoopGroup control, EventLoopGroup relay, EventLoopGroup queries)
