@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.control.FleetView;
 import tipfleet.ledger.Hash;
+import tipfleet.protocol.ReplicaState;
 
 /**
  * Turns views of a fleet into the lines that {@code up} prints as the tip moves.
@@ -65,7 +66,7 @@ final class TipTicker {
                         .formatted(
                                 tip.height(),
                                 tip.hash().abbreviated(),
-                                view.count(FleetView.State.SERVING),
+                                view.count(ReplicaState.SERVING),
                                 view.replicas().size());
     }
 }

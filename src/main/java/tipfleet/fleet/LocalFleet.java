@@ -8,8 +8,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import tipfleet.chain.Endpoint;
+import tipfleet.control.Seats;
+import tipfleet.coordinator.CoordinatorNode;
 import tipfleet.net.Credentials;
 import tipfleet.net.Ports;
 import tipfleet.node.DataDirectory;
@@ -78,8 +79,8 @@ public final class LocalFleet implements AutoCloseable {
     public void startAll() throws IOException, InterruptedException {
         synchronized (this) {
             if (!closed) {
-nodes.forEach(LocalNode::start);
-}
+                nodes.forEach(LocalNode::start);
+            }
         }
         awaitListening();
     }
@@ -127,19 +128,19 @@ nodes.forEach(LocalNode::start);
                 .orElseThrow(() -> new IllegalArgumentException("this fleet has no node " + id));
     }
 
-    /** The coordinator nodes by id, in order. */
-    public Map<String, Endpoint> coordinators() {
+    /** The coordinator nodes, as {@code --coordinators} takes them. */
+    public Seats coordinators() {
         Map<String, Endpoint> members = new LinkedHashMap<>();
         for (int index = 0; index < settings.coordinators(); index++) {
             members.put(id(Role.COORDINATOR, index), endpoint(Role.COORDINATOR, index));
         }
-        return members;
+        return new Seats(members);
     }
 
     /** Stops every node that this object started. The coordinators go last, to take the replicas' leases back. */
     @Override
     public synchronized void close() {
-closed = true;
+        closed = true;
         LocalNode.stopAll(
                 nodes.stream().filter(node -> node.role() != Role.COORDINATOR).toList());
         LocalNode.stopAll(nodes(Role.COORDINATOR));
@@ -147,8 +148,10 @@ closed = true;
     }
 
     /** The explicit step that makes a cluster. A node's own command never does, whatever its disk holds. */
-    private void found() throws IOException {
-        // FOUND
+    private void found() {
+        for (LocalNode node : nodes(Role.COORDINATOR)) {
+            CoordinatorNode.format(node.data(), credentials.cluster(), node.id(), coordinators());
+        }
     }
 
     private void requireFreePorts() {
@@ -168,15 +171,12 @@ closed = true;
         String id = id(role, index);
         Endpoint endpoint = endpoint(role, index);
         String data = settings.directory().resolve(id).toString();
-        String members = coordinators().entrySet().stream()
-                .map(member -> member.getKey() + "=" + member.getValue())
-                .collect(Collectors.joining(","));
         List<String> command = new ArrayList<>(Installation.command(role.toString(), role.toString()));
         command.addAll(List.of("--id", id, "--data", data));
         command.addAll(List.of(
                 "--credentials", FleetFile.credentials(settings.directory()).toString()));
         command.addAll(List.of("--host", endpoint.host(), "--port", Integer.toString(endpoint.port())));
-        command.addAll(List.of("--coordinators", members));
+        command.addAll(List.of("--coordinators", coordinators().toString()));
         if (role == Role.COORDINATOR && settings.replicas() == 1) {
             command.addAll(List.of("--min-copies", "1"));
         }

@@ -23,6 +23,7 @@ import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.protocol.replica.Stock;
 import tipfleet.relay.Relay;
 import tipfleet.store.BlockStore;
+import tipfleet.store.Inventory;
 
 /** Keeps the store in step with the chain. After every event, its one thread makes an {@link ImportPlan} and acts on it. */
 final class Importer implements AutoCloseable {
@@ -113,7 +114,7 @@ final class Importer implements AutoCloseable {
 
     private void plan() {
         Chain planned = chain;
-        BlockStore.Inventory inventory = store.inventory();
+        Inventory inventory = store.inventory();
         Stock stock =
                 new Stock(inventory.settledCount(), unapplied, Set.copyOf(inventory.unsettled()), inventory.damaged());
         ImportPlan plan = ImportPlan.of(planned, stock, limits);

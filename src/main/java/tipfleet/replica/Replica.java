@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Endpoint;
 import tipfleet.chain.Peer;
@@ -28,6 +30,7 @@ import tipfleet.store.BlockStore;
 
 /** One replica: opens its parts, joins them up, and closes them in an order that fails no request. */
 public final class Replica implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(1);
 
     private final Resources parts;
@@ -80,7 +83,7 @@ public final class Replica implements AutoCloseable {
         peerApi.start();
         importer.start();
         repairer.complete(importer);
-        parts.add(CoordinatorLinks.forReplica(network, control, settings.coordinators(), session::receive));
+        parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
     }
 
     /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
@@ -142,7 +145,11 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public void damaged(Hash block) {
-            store.suspect(block);
+            try {
+                store.suspect(block);
+            } catch (IOException e) {
+                LOG.warn("cannot verify block {}: {}", block, e.toString());
+            }
         }
     }
 }
