@@ -22,7 +22,6 @@ import tipfleet.node.Resources;
 import tipfleet.node.SetupException;
 import tipfleet.node.Units;
 import tipfleet.protocol.ReadMode;
-import tipfleet.publish.FeedClient;
 import tipfleet.synthetic.Derived;
 import tipfleet.synthetic.FeedDestination;
 import tipfleet.synthetic.LedgerSettings;
@@ -87,7 +86,7 @@ final class UpCommand implements Callable<Integer> {
             Optional<Publisher> publisher = Optional.empty();
             if (settings.ledger() == UpSettings.Ledger.SYNTHETIC) {
                 FeedDestination feed =
-                        new FeedDestination(new FeedClient(api, fleet.feed().url()));
+                        new FeedDestination(api, fleet.feed().url());
                 publisher = Optional.of(
                         open.add(Publisher.start(synthetic, feed, settings.blockLimit(), new Publisher.Listener() {})));
             }
