@@ -65,7 +65,7 @@ record UpSettings(
         try {
             return LedgerSettings.of(seed, blockBytes, Duration.ofMillis(blockIntervalMillis));
         } catch (IllegalArgumentException e) {
-            throw new SetupException(e.getMessage(), e);
+            throw new SetupException(String.valueOf(e.getMessage()), e);
         }
     }
 

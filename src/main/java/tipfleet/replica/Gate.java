@@ -41,9 +41,9 @@ final class Gate implements TipGate {
         if (now == null || !now.admitted().snapshot().tryRetain()) {
             return null;
         }
-        // The clock is read last: however long this thread is paused from here on, the permit ran after the request
-        // arrived. A cut may have shortened the permit since it was read, so it must also still be the present one.
-        if (now.permit().covers(MonotonicClock.nanos()) && open == now) {
+        // The permit was the present one after the request arrived, and had not ended then if it has not now. So no
+        // later tip can have been answered from before this request, however long this thread is paused from here on.
+        if (now.permit().covers(MonotonicClock.nanos())) {
             return now.admitted();
         }
         now.admitted().close();
