@@ -1,5 +1,7 @@
 package tipfleet.protocol;
 
+import java.util.Locale;
+
 /** Where a replica stands in the fleet. */
 public enum ReplicaState {
     /** It holds the tip and answers queries, and the tip waits for it. */
@@ -9,5 +11,10 @@ public enum ReplicaState {
     /** It does not hold the tip yet, and holds nothing back. */
     CATCHING_UP,
     /** It is silent, or has left. */
-    GONE
+    GONE;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
 }

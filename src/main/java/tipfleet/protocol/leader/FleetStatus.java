@@ -1,6 +1,7 @@
 package tipfleet.protocol.leader;
 
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
@@ -57,6 +58,11 @@ public record FleetStatus(
         /** A new branch is arriving, and is still lower than the tip. */
         REST_OF_FORK,
         /** Leases on the present tip are being cut, or the new tip is being committed. */
-        HANDOVER
+        HANDOVER;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 }
