@@ -116,7 +116,7 @@ public final class BlockFile {
         return mapper.map(info.header(), (int) Fields.getVarint(payload, "index"), Fields.getTransaction(payload));
     }
 
-    private Block decode() throws IOException {
+    Block decode() throws IOException {
         BlockHeader header = info.header();
         IntBuffer order =
                 frames.read(layout().accountOrder(), USUAL_FRAME_BYTES).asIntBuffer();

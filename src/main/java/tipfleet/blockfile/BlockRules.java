@@ -7,10 +7,14 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import tipfleet.ledger.Account;
 import tipfleet.ledger.Block;
+import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Transaction;
 
 /** What a block must satisfy beyond the syntax of the form that it was published in. */
 public final class BlockRules {
+    /** A query holds a transaction in memory whole, so one huge transaction could otherwise stop every replica. */
+    static final int LARGEST_MEMBER_BYTES = 16 << 20;
+
     private BlockRules() {}
 
     /** Throws {@link InvalidBlockException} for the first field that breaks a rule. */
@@ -24,8 +28,23 @@ public final class BlockRules {
         if (block.hash().equals(block.parent())) {
             throw new InvalidBlockException("parent", "must differ from the block's own hash");
         }
+        checkSize(block.ethereum(), "ethereum");
+        for (int i = 0; i < block.transactions().size(); i++) {
+            try {
+                checkSize(block.transactions().get(i).data(), "data");
+                checkSize(block.transactions().get(i).ethereum(), "ethereum");
+            } catch (InvalidBlockException e) {
+                throw e.within("transactions[" + i + "]");
+            }
+        }
         checkItems("transactions", block.transactions(), "hash", Transaction::hash, Transaction::nonce);
         checkItems("accounts", block.accounts(), "address", Account::address, Account::nonce);
+    }
+
+    private static void checkSize(Bytes member, String field) {
+        if (member.length() > LARGEST_MEMBER_BYTES) {
+            throw new InvalidBlockException(field, "must not be over " + LARGEST_MEMBER_BYTES + " bytes");
+        }
     }
 
     private static <T> void checkItems(

@@ -6,6 +6,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import tipfleet.node.Units;
 
 /** What this process uses, as Linux reports it. */
@@ -39,8 +41,16 @@ final class ProcessUse {
         return total;
     }
 
-    static int descriptors() throws IOException {
-        return StoreFolder.list(SELF.resolve("fd")).size();
+    static List<Path> openFiles() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path descriptor : StoreFolder.list(SELF.resolve("fd"))) {
+            try {
+                files.add(Files.readSymbolicLink(descriptor));
+            } catch (NoSuchFileException e) {
+                // The listing's own descriptor has been closed.
+            }
+        }
+        return files;
     }
 
     /** Memory is given outside the heap, which here also holds the synthetic ledger. */
@@ -52,7 +62,7 @@ final class ProcessUse {
         return "%s anonymous outside the heap, %d descriptors, %d mappings"
                 .formatted(
                         Units.formatBytes(anonymous - Runtime.getRuntime().totalMemory()),
-                        descriptors(),
+                        openFiles().size(),
                         Files.readAllLines(SELF.resolve("maps")).size());
     }
 }

@@ -43,10 +43,6 @@ class StoreModelTest {
 
     private record Pin(Snapshot snapshot, ListLedger model, long keepHeight) {}
 
-    private interface Write {
-        void run() throws IOException;
-    }
-
     private static final class Run implements AutoCloseable {
         private final Random random;
         private final RandomBlocks names;
@@ -151,7 +147,7 @@ class StoreModelTest {
         }
 
         /** Restarts on a disk that has only the first few of a write's steps, each of which changes one part. */
-        private void crash(Write write, List<String> partsInOrder) throws IOException {
+        private void crash(Stores.Action write, List<String> partsInOrder) throws IOException {
             Path image = Files.createTempDirectory(scratch, "data");
             Stores.copy(data, image);
             write.run();

@@ -21,6 +21,10 @@ public final class Stores {
 
     private Stores() {}
 
+    interface Action {
+        void run() throws IOException;
+    }
+
     public static BlockStore open(Path data) throws IOException {
         return open(data, () -> {});
     }
