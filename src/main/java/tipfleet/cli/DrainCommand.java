@@ -1,6 +1,50 @@
 package tipfleet.cli;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tipfleet.control.FleetView;
+import tipfleet.node.SetupException;
+import tipfleet.protocol.ReplicaState;
 
-@Command(name = "drain", hidden = true)
-final class DrainCommand {}
+@Command(
+        name = "drain",
+        description = "Take a replica out of service. It keeps importing, refuses queries and holds nothing back, also"
+                + " after a restart, until --undo.")
+final class DrainCommand implements Callable<Integer> {
+    @Mixin
+    private AdminOptions fleet;
+
+    @Option(names = "--undo", description = "Let the replica serve again.")
+    private boolean undo;
+
+    @Option(names = "--force", description = "Drain it even if no other replica serves.")
+    private boolean force;
+
+    @Parameters(paramLabel = "REPLICA", description = "The replica's id.")
+    private String replica;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        fleet.run(admin -> {
+            if (!undo && !force && isLastServing(admin.fleet())) {
+                throw new SetupException(replica + " is the last replica that serves; --force drains it all the same");
+            }
+            admin.setDrained(replica, !undo);
+        });
+        System.out.println(replica + (undo ? " may serve again." : " is drained."));
+        return 0;
+    }
+
+    private boolean isLastServing(FleetView view) {
+        return view.replicas().stream()
+                .filter(each -> each.state() == ReplicaState.SERVING && !each.drained())
+                .map(FleetView.Replica::id)
+                .toList()
+                .equals(List.of(replica));
+    }
+}

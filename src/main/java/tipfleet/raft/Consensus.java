@@ -47,7 +47,7 @@ final class Consensus implements Transport, StateMachine {
         this.listener = listener;
         this.thread = thread;
         this.translation = new Translation(group);
-        this.time = new RaftTime(thread, random);
+        this.time = new RaftTime(thread, random, log::syncNanos);
         this.node = RaftNode.newBuilder()
                 .setGroupId(Translation.GROUP_ID)
                 .setRestoredState(translation.restored(log.term(), log.vote(), log.image()))
@@ -87,9 +87,9 @@ final class Consensus implements Transport, StateMachine {
         return now.getTerm() == term && new Seat(group.self()).equals(now.getLeaderEndpoint());
     }
 
-    /** Safe for any thread. */
-    boolean isStuck(long nowNanos) {
-        return nowNanos - time.lastTaskNanos() > STUCK_NANOS;
+    /** Safe for any thread. A disk that is always slow is not stuck, and one task may sync it a few times. */
+    boolean isStuck(long nowNanos, long usualSyncNanos) {
+        return nowNanos - time.lastTaskNanos() > STUCK_NANOS + 3 * usualSyncNanos;
     }
 
     /** Queues the message as the thread's next task. */

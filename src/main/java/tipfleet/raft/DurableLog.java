@@ -158,4 +158,8 @@ final class DurableLog {
     long syncNanos() {
         return Arrays.stream(recentSyncNanos).min().orElseThrow();
     }
+
+    long slowestSyncNanos() {
+        return Arrays.stream(recentSyncNanos).max().orElseThrow();
+    }
 }

@@ -6,8 +6,9 @@ import tipfleet.raft.LogImage.Position;
  * What a member says of itself.
  *
  * @param syncNanos the quickest of its last few disk syncs
+ * @param slowestSyncNanos the slowest of them
  */
-public record MemberStatus(Role role, int term, Position end, long syncNanos) {
+public record MemberStatus(Role role, int term, Position end, long syncNanos, long slowestSyncNanos) {
     public enum Role {
         /** Starting with no log, or a damaged one. It vouches for nothing. */
         BLANK,

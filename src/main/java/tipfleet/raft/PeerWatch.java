@@ -41,8 +41,8 @@ final class PeerWatch {
         return recent(nowNanos).entrySet().stream()
                 .filter(peer -> peer.getValue().role() == Role.FOLLOWER
                         && peer.getValue().end().term() == term
-                        && peer.getValue().syncNanos() <= syncLimitNanos)
-                .min(Comparator.comparingLong(peer -> peer.getValue().syncNanos()))
+                        && peer.getValue().slowestSyncNanos() <= syncLimitNanos)
+                .min(Comparator.comparingLong(peer -> peer.getValue().slowestSyncNanos()))
                 .map(Map.Entry::getKey);
     }
 }

@@ -214,7 +214,7 @@ public final class RaftMember {
         if (running != null) {
             int term = running.term();
             if (running.leads(term)) {
-                boolean well = !running.isStuck(host.pulseThread().nanos());
+                boolean well = !running.isStuck(host.pulseThread().nanos(), status.syncNanos());
                 postbox.broadcast(new Probe(term, rounds.latest(term), well));
             }
         }
@@ -249,7 +249,7 @@ public final class RaftMember {
         Consensus running = consensus;
         Role starting = log.isIntact() ? Role.RECOVERING : Role.BLANK;
         Role role = running == null ? starting : running.leads(log.term()) ? Role.LEADER : Role.FOLLOWER;
-        return new MemberStatus(role, log.term(), log.end(), log.syncNanos());
+        return new MemberStatus(role, log.term(), log.end(), log.syncNanos(), log.slowestSyncNanos());
     }
 
     private void heard(String peer, Report report) {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -32,6 +33,7 @@ final class RaftTime implements RaftNodeExecutor {
 
     private final Scheduler thread;
     private final RandomGenerator random;
+    private final LongSupplier syncNanos;
     /** Starts high, as MicroRaft dates the heartbeat that it has never had at 0. */
     private long runningNanos = SECONDS.toNanos(1);
 
@@ -39,7 +41,8 @@ final class RaftTime implements RaftNodeExecutor {
     private long elections;
     private int electionsWithoutLeader;
 
-    RaftTime(Scheduler thread, RandomGenerator random) {
+    RaftTime(Scheduler thread, RandomGenerator random, LongSupplier syncNanos) {
+        this.syncNanos = syncNanos;
         this.thread = thread;
         this.random = random;
         this.lastTaskNanos = thread.nanos();
@@ -94,10 +97,11 @@ final class RaftTime implements RaftNodeExecutor {
         }
     }
 
-    /** A vote takes an fsync, so a fixed timeout would never let slow disks elect anyone. */
+    /** A vote takes the voter an fsync, so a fixed timeout would never let slow disks elect anyone. */
     private void scheduleNextElection(Runnable task) {
         long election = ++elections;
-        long least = FIRST_ELECTION_NANOS << Math.min(electionsWithoutLeader++, MOST_ELECTION_DOUBLINGS);
+        long least = 2 * syncNanos.getAsLong()
+                + (FIRST_ELECTION_NANOS << Math.min(electionsWithoutLeader++, MOST_ELECTION_DOUBLINGS));
         thread.schedule(
                 () -> {
                     if (election == elections) {

@@ -1,0 +1,29 @@
+package tipfleet.raft;
+
+import java.nio.ByteBuffer;
+
+final class MemoryLogFile implements LogFile {
+    byte[] content = new byte[0];
+
+    static byte[] join(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
+    }
+
+    @Override
+    public byte[] read() {
+        return content;
+    }
+
+    @Override
+    public void append(byte[] bytes) {
+        content = join(content, bytes);
+    }
+
+    @Override
+    public void replace(byte[] newContent) {
+        content = newContent;
+    }
+}
