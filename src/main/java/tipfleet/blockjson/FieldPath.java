@@ -4,6 +4,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 
 /** Says where a parser is, for error messages. Names come from the publisher, so only printable ASCII is repeated. */
 final class FieldPath {
@@ -24,11 +26,13 @@ final class FieldPath {
 
     static String syntaxError(JsonParser json, JacksonException error) {
         TokenStreamLocation at = json.currentLocation();
-        // The parser's own hints, in brackets or after a semicolon, are about its Java options.
-        String cause = String.valueOf(error.getOriginalMessage())
-                .replaceFirst("(?s), from `.*", ")")
-                .replaceFirst("(?s)(: enable `| \\((not recognized|start marker|for \\w+ starting|consider)).*", "");
-        return "not valid JSON at line %d, column %d: %s".formatted(at.getLineNr(), at.getColumnNr(), printable(cause));
+        String problem = switch (error) {
+            // The rest of the parser's messages is advice about its Java options.
+            case StreamConstraintsException limit -> limit.getOriginalMessage().replaceFirst(", from `.*", ")");
+            case UnexpectedEndOfInputException _ -> "the JSON ends early";
+            default -> "not valid JSON";
+        };
+        return "%s, at line %d, column %d".formatted(problem, at.getLineNr(), at.getColumnNr());
     }
 
     private static String path(TokenStreamContext context) {

@@ -1,0 +1,129 @@
+package tipfleet.feed;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.chain.ChainEvent;
+import tipfleet.chain.ChainUpdate;
+import tipfleet.chain.Endpoint;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Settled;
+import tipfleet.chain.Sources;
+import tipfleet.chain.Verdict;
+import tipfleet.control.CoordinatorLinks;
+import tipfleet.control.Downlink.ForFeed;
+import tipfleet.control.Seats;
+import tipfleet.ledger.Hash;
+import tipfleet.net.ApiException;
+import tipfleet.net.ApiServer;
+import tipfleet.net.Link;
+import tipfleet.net.LinkHandler;
+import tipfleet.net.Network;
+import tipfleet.net.Transport;
+import tipfleet.node.Resources;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.ToFeed;
+
+/** A leader with the real chain and links, whose tip the test moves, and one replica that remembers what settled. */
+final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoCloseable {
+    static final int FORK_WINDOW = 2;
+    static final int MAX_AHEAD = 4;
+
+    final Seats seats;
+    volatile boolean replicaKnowsHistory = true;
+    volatile boolean losesAnswers;
+
+    private final Resources resources = new Resources();
+    private final Peer replica;
+    private List<Settled> settled = List.of();
+    private Chain chain = Chain.EMPTY;
+    private Link<ForFeed> feed;
+    private long term = 1;
+
+    FakeCoordinator(Network network) {
+        EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
+        resources.add(() -> Transport.stop(loop));
+        Endpoint links = resources
+                .add(network.listen(loop, 0, List.of(CoordinatorLinks.FEED_SERVICE.handledBy(this))))
+                .endpoint();
+        seats = new Seats(Map.of("coordinator", new Endpoint(links.host(), links.port() - 1)));
+        Endpoint api = resources
+                .add(ApiServer.bindInternal(network, 0))
+                .route("GET", "/v1/stored/*", call -> call.respondJson(200, stored(call.segment(2, Hash::parse))))
+                .start()
+                .endpoint();
+        replica = new Peer("replica", api, api);
+    }
+
+    synchronized Chain chain() {
+        return chain;
+    }
+
+    synchronized void moveTip(Hash block) {
+        apply(chain.moveTip(block, FORK_WINDOW));
+        settled = Stream.concat(settled.stream(), chain.recentSettled().stream())
+                .distinct()
+                .toList();
+    }
+
+    synchronized void elect() {
+        losesAnswers = false;
+        send(new ToFeed.Leading(++term));
+    }
+
+    @Override
+    public synchronized void opened(Link<ForFeed> link) {
+        feed = link;
+        send(new ToFeed.Leading(term));
+    }
+
+    @Override
+    public synchronized void received(Link<ForFeed> link, FromFeed message) {
+        switch (message) {
+            case FromFeed.Subscribe _ -> {
+                send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
+                send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain)));
+            }
+            case FromFeed.Register(BlockInfo block) -> {
+                Verdict verdict = chain.judge(block, MAX_AHEAD);
+                if (verdict == Verdict.REGISTERED) {
+                    apply(new ChainEvent.BlockRegistered(block));
+                }
+                if (!losesAnswers) {
+                    send(new ToFeed.Judged(term, block, verdict));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void closed(Link<ForFeed> link) {}
+
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    private synchronized BlockInfo stored(Hash hash) {
+        if (!replicaKnowsHistory) {
+            throw new ApiException(503, "catching_up", "this replica lacks some history");
+        }
+        return settled.stream()
+                .map(Settled::block)
+                .filter(block -> block.hash().equals(hash))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(404, "not_found", "no such block"));
+    }
+
+    private void apply(ChainEvent event) {
+        send(new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of(event))));
+        chain = chain.apply(event);
+    }
+
+    private void send(ToFeed message) {
+        feed.send(new ForFeed(message, List.of()));
+    }
+}
