@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import tipfleet.chain.BlockInfo;
 import tipfleet.ledger.Account;
 import tipfleet.ledger.Address;
@@ -97,19 +98,16 @@ public final class BlockFile {
         return map(frames.read(position, USUAL_FRAME_BYTES), mapper);
     }
 
-    /** Up to {@code limit} transactions, in block order from {@code firstIndex}. */
-    public <T> List<T> transactions(int firstIndex, int limit, TransactionMapper<T> mapper) throws IOException {
+    /** Visits up to {@code limit} transactions, in block order from {@code firstIndex}, while more are wanted. */
+    public <T> void transactions(int firstIndex, int limit, TransactionMapper<T> mapper, Predicate<T> wantsMore)
+            throws IOException {
         int count = Math.min(limit, info.header().transactionCount() - firstIndex);
-        if (count <= 0) {
-            return List.of();
+        if (count > 0) {
+            frames.scan(
+                    position(firstIndex),
+                    position(firstIndex + count),
+                    payload -> wantsMore.test(map(payload, mapper)));
         }
-        int from = position(firstIndex);
-        ByteBuffer span = frames.span(from, position(firstIndex + count) - from);
-        List<T> results = new ArrayList<>(count);
-        while (span.hasRemaining()) {
-            results.add(map(frames.next(span, from), mapper));
-        }
-        return results;
     }
 
     private <T> T map(ByteBuffer payload, TransactionMapper<T> mapper) {
@@ -125,12 +123,14 @@ public final class BlockFile {
             Address address = Address.read(ByteBuffer.wrap(bytes, keyAt, Address.BYTES));
             accounts[order.get()] = Fields.getState(ByteBuffer.wrap(bytes, valueAt, valueLength), address);
         });
+        List<Transaction> transactions = new ArrayList<>();
+        transactions(0, header.transactionCount(), (_, _, transaction) -> transaction, transactions::add);
         return new Block(
                 header.height(),
                 header.hash(),
                 header.parent(),
                 header.time(),
-                transactions(0, header.transactionCount(), (_, _, transaction) -> transaction),
+                transactions,
                 Arrays.asList(accounts),
                 ethereum());
     }

@@ -14,6 +14,8 @@ import tipfleet.ledger.Hash;
 final class Frames {
     static final int OVERHEAD = 2 * Integer.BYTES;
 
+    private static final int SPAN_BYTES = 64 * 1024;
+
     private final ByteSource source;
     private final long fileBytes;
     private final long salt;
@@ -22,6 +24,12 @@ final class Frames {
         this.source = source;
         this.fileBytes = fileBytes;
         this.salt = Key.fingerprint(block);
+    }
+
+    @FunctionalInterface
+    interface Visitor {
+        /** Returns whether it wants more. */
+        boolean visit(ByteBuffer payload) throws IOException;
     }
 
     /** The checksum of the frame that starts at {@code start} in the array and at {@code position} in the file. */
@@ -34,16 +42,34 @@ final class Frames {
     /** The payload of one frame. It takes a second read if the frame is larger than expected. */
     ByteBuffer read(int position, int expectedBytes) throws IOException {
         ByteBuffer bytes = span(position, (int) Math.clamp(fileBytes - position, OVERHEAD, expectedBytes));
-        long frameBytes = Integer.toUnsignedLong(bytes.getInt(0)) + OVERHEAD;
-        if (frameBytes > bytes.limit()) {
-            bytes = span(position, frameBytes);
+        if (!startsWithWholeFrame(bytes)) {
+            bytes = span(position, claimedBytes(bytes));
         }
         return bytes.limit(Integer.BYTES + verify(bytes, position)).position(Integer.BYTES);
     }
 
-    /** Unchecked bytes that hold several frames, to be taken with {@link #next}. */
-    ByteBuffer span(int position, long length) throws IOException {
-        if (position < 0 || length < 0 || position + length > fileBytes) {
+    /** Visits the frames that fill a range, a bounded span at a time, for as long as the visitor wants more. */
+    void scan(int from, int to, Visitor visitor) throws IOException {
+        for (int position = from; position < to; ) {
+            ByteBuffer span = span(position, Math.min(SPAN_BYTES, to - position));
+            if (!startsWithWholeFrame(span)) {
+                span = span(position, claimedBytes(span));
+            }
+            do {
+                int start = span.position();
+                int length = verify(span, position);
+                if (!visitor.visit(span.slice(start + Integer.BYTES, length))) {
+                    return;
+                }
+                span.position(start + OVERHEAD + length);
+                position += OVERHEAD + length;
+            } while (startsWithWholeFrame(span));
+        }
+    }
+
+    /** Unchecked bytes. */
+    private ByteBuffer span(int position, long length) throws IOException {
+        if (position < 0 || length < OVERHEAD || position + length > fileBytes) {
             throw damaged(position);
         }
         byte[] bytes = new byte[(int) length];
@@ -51,20 +77,20 @@ final class Frames {
         return ByteBuffer.wrap(bytes);
     }
 
-    /** The payload of the next frame in a span that was read from {@code spanPosition}. */
-    ByteBuffer next(ByteBuffer span, int spanPosition) throws DamagedFileException {
-        int start = span.position();
-        int length = verify(span, spanPosition + start);
-        span.position(start + OVERHEAD + length);
-        return span.slice(start + Integer.BYTES, length);
+    private static boolean startsWithWholeFrame(ByteBuffer bytes) {
+        return bytes.remaining() >= OVERHEAD && claimedBytes(bytes) <= bytes.remaining();
+    }
+
+    /** The size of the frame at the buffer's position, if its length is undamaged. */
+    private static long claimedBytes(ByteBuffer bytes) {
+        return Integer.toUnsignedLong(bytes.getInt(bytes.position())) + OVERHEAD;
     }
 
     /** Checks the frame at the buffer's position, and returns the length of its payload. */
     private int verify(ByteBuffer bytes, int position) throws DamagedFileException {
         int start = bytes.position();
-        int length = bytes.remaining() < OVERHEAD ? -1 : bytes.getInt(start);
-        if (length < 0
-                || length > bytes.remaining() - OVERHEAD
+        int length = bytes.getInt(start);
+        if (!startsWithWholeFrame(bytes)
                 || bytes.getInt(start + Integer.BYTES + length)
                         != checksum(bytes.array(), bytes.arrayOffset() + start, length, salt, position)) {
             throw damaged(position);

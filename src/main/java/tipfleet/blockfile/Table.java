@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * on the heap, so an absent key rarely costs a read and a present one costs one.
  */
 final class Table {
-    private static final int PAGES_PER_SCAN_READ = 64;
-
     private final Frames frames;
     private final int keyBytes;
     /** One more than there are pages: the last is where the last page ends. */
@@ -51,20 +49,15 @@ final class Table {
 
     /** Visits every entry in key order. */
     void scan(BlockIndex.EntryVisitor visitor) throws IOException {
-        for (int first = 0; first < pageCount(); first += PAGES_PER_SCAN_READ) {
-            int from = pagePositions[first];
-            int to = pagePositions[Math.min(first + PAGES_PER_SCAN_READ, pageCount())];
-            ByteBuffer span = frames.span(from, to - from);
-            while (span.hasRemaining()) {
-                ByteBuffer page = frames.next(span, from);
-                byte[] bytes = page.array();
-                for (int at = page.arrayOffset(), end = at + page.limit(); at < end; ) {
-                    int valueLength = Byte.toUnsignedInt(bytes[at + keyBytes]);
-                    visitor.visit(bytes, at, at + keyBytes + 1, valueLength);
-                    at += keyBytes + 1 + valueLength;
-                }
+        frames.scan(pagePositions[0], pagePositions[pageCount()], page -> {
+            byte[] bytes = page.array();
+            for (int at = page.arrayOffset(), end = at + page.limit(); at < end; ) {
+                int valueLength = Byte.toUnsignedInt(bytes[at + keyBytes]);
+                visitor.visit(bytes, at, at + keyBytes + 1, valueLength);
+                at += keyBytes + 1 + valueLength;
             }
-        }
+            return true;
+        });
     }
 
     private int pageCount() {

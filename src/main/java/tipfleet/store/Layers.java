@@ -2,8 +2,8 @@ package tipfleet.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.blockfile.BlockFile;
 import tipfleet.blockfile.Fields;
@@ -77,10 +77,10 @@ final class Layers {
         }
     }
 
-    List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit) {
+    void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
         BlockFile file = onChain(block);
         try {
-            return file.transactions(firstIndex, limit, StoredTransaction::new);
+            file.transactions(firstIndex, limit, StoredTransaction::new, wantsMore);
         } catch (IOException e) {
             throw files.failed(file.info(), e);
         }
@@ -128,10 +128,9 @@ final class Layers {
         return state == null ? Account.unknown(address) : Fields.getState(state, address);
     }
 
-    List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
-        List<StoredTransaction> page = new ArrayList<>();
-        if (limit <= 0 || beforeHeight < 0) {
-            return page;
+    void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
+        if (beforeHeight < 0) {
+            return;
         }
         Key key = Key.of(address);
         int boundary = position(beforeHeight, beforeIndex);
@@ -139,8 +138,8 @@ final class Layers {
             BlockFile file = newestFirst[i].file();
             int before = file.info().height() == beforeHeight ? boundary : END;
             try {
-                if (!newestFirst[i].index().history(key, before, collector(file, page, limit))) {
-                    return page;
+                if (!newestFirst[i].index().history(key, before, reader(file, wantsMore))) {
+                    return;
                 }
             } catch (IOException e) {
                 throw files.failed(file.info(), e);
@@ -149,20 +148,15 @@ final class Layers {
         base.history(key, beforeHeight, boundary, (height, suffix, run) -> {
             BlockFile file = existing(height);
             try {
-                return HistoryRun.visit(
-                        suffix, run, height == beforeHeight ? boundary : END, collector(file, page, limit));
+                return HistoryRun.visit(suffix, run, height == beforeHeight ? boundary : END, reader(file, wantsMore));
             } catch (IOException e) {
                 throw files.failed(file.info(), e);
             }
         });
-        return page;
     }
 
-    private static HistoryRun.Visitor collector(BlockFile file, List<StoredTransaction> page, int limit) {
-        return position -> {
-            page.add(file.transaction(position, StoredTransaction::new));
-            return page.size() < limit;
-        };
+    private static HistoryRun.Visitor reader(BlockFile file, Predicate<StoredTransaction> wantsMore) {
+        return position -> wantsMore.test(file.transaction(position, StoredTransaction::new));
     }
 
     /** Indexes name transactions by their position in the file, which rises with their index in the block. */

@@ -1,6 +1,8 @@
 package tipfleet.store;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.blockfile.BlockFile;
@@ -51,7 +53,14 @@ final class PinnedSnapshot implements Snapshot {
 
     @Override
     public List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit) {
-        return layers().transactions(block, firstIndex, limit);
+        List<StoredTransaction> page = new ArrayList<>();
+        transactions(block, firstIndex, limit, page::add);
+        return page;
+    }
+
+    @Override
+    public void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        layers().transactions(block, firstIndex, limit, wantsMore);
     }
 
     @Override
@@ -70,7 +79,16 @@ final class PinnedSnapshot implements Snapshot {
 
     @Override
     public List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
-        return layers().history(address, beforeHeight, beforeIndex, limit);
+        List<StoredTransaction> page = new ArrayList<>();
+        if (limit > 0) {
+            history(address, beforeHeight, beforeIndex, found -> page.add(found) && page.size() < limit);
+        }
+        return page;
+    }
+
+    @Override
+    public void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
+        layers().history(address, beforeHeight, beforeIndex, wantsMore);
     }
 
     @Override

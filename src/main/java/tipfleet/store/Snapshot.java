@@ -1,6 +1,7 @@
 package tipfleet.store;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ledger.Account;
 import tipfleet.ledger.Address;
@@ -30,6 +31,11 @@ public interface Snapshot extends AutoCloseable {
     /** Up to {@code limit} transactions of a block on this chain, in block order from {@code firstIndex}. */
     List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit);
 
+    /** The same, one at a time for as long as {@code wantsMore} says so: transactions can be megabytes each. */
+    default void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = transactions(block, firstIndex, limit).stream().allMatch(wantsMore);
+    }
+
     /** The newest transaction on this chain with that hash. */
     @Nullable
     StoredTransaction transaction(Hash hash);
@@ -43,6 +49,12 @@ public interface Snapshot extends AutoCloseable {
 
     /** Up to {@code limit} transactions sent or received strictly before that place, newest first, each once. */
     List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit);
+
+    /** The same, one at a time for as long as {@code wantsMore} says so. */
+    default void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = history(address, beforeHeight, beforeIndex, Integer.MAX_VALUE).stream()
+                .allMatch(wantsMore);
+    }
 
     /** Takes one more pin, unless the last one is already gone. Each pin needs its own {@link #close}. */
     boolean tryRetain();

@@ -112,7 +112,7 @@ class BlockFileTest {
         BlockFile file =
                 new BlockFile(EncodedBlock.of(block).info(), (position, into) -> twinsBytes.get((int) position, into));
 
-        assertThatThrownBy(() -> file.transactions(0, 1, (_, _, transaction) -> transaction))
+        assertThatThrownBy(() -> file.transactions(0, 1, (_, _, transaction) -> transaction, _ -> true))
                 .isInstanceOf(DamagedFileException.class);
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tipfleet.ledger.Address;
 import tipfleet.ledger.BlockHeader;
@@ -24,11 +25,13 @@ final class ReadBenchmark {
     private final Derived names;
     private final Popularity zipf;
     private final Popularity uniform;
+    private final Pattern wanted;
     private final long tip;
     private final long blocksWithBodies;
     private final SplittableRandom random = new SplittableRandom(1);
 
-    ReadBenchmark(Snapshot snapshot, LedgerSettings ledger, long blocksWithBodies) {
+    ReadBenchmark(Snapshot snapshot, LedgerSettings ledger, long blocksWithBodies, Pattern wanted) {
+        this.wanted = wanted;
         this.snapshot = snapshot;
         this.names = new Derived(ledger.seed());
         this.zipf = new Popularity(ledger, Popularity.STANDARD_EXPONENT);
@@ -62,6 +65,9 @@ final class ReadBenchmark {
     }
 
     private <K> void time(String name, Supplier<K> draw, ToIntFunction<K> read) {
+        if (!wanted.matcher(name).find()) {
+            return;
+        }
         double[] micros = new double[ROUNDS];
         long items = 0;
         long allocated = 0;

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,6 +42,9 @@ final class StoreBenchmark implements Callable<Integer> {
     @Option(names = "--keep-bodies", description = "Delete older block files, to fit a long run on a small disk.")
     private int keepBodies = Integer.MAX_VALUE;
 
+    @Option(names = "--reads", description = "Time only the reads whose names match this pattern.")
+    private Pattern reads = Pattern.compile("");
+
     @Option(names = "--rebuild", description = "Finally wipe the base, and time its rebuild from the block files.")
     private boolean rebuild;
 
@@ -59,9 +64,10 @@ final class StoreBenchmark implements Callable<Integer> {
         long start = System.nanoTime();
         try (BlockStore store = open()) {
             System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
+            awaitCompactions();
             BlockInfo tip = store.unsettled().getLast();
             try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
-                new ReadBenchmark(snapshot, ledger, Math.min(keepBodies, tip.height())).run();
+                new ReadBenchmark(snapshot, ledger, Math.min(keepBodies, tip.height()), reads).run();
             }
             System.out.println("after reading: " + ProcessUse.describe());
         }
@@ -132,6 +138,9 @@ final class StoreBenchmark implements Callable<Integer> {
                         ProcessUse.describe());
             }
         }
+        awaitCompactions();
+        System.out.printf(
+                "compaction, finished: %.1f CPU ms a block%n", ProcessUse.rocksCpuNanos() / 1e6 / store.settledCount());
         System.out.println("encode: " + percentiles(encodeMicros) + "; add: " + percentiles(addMicros));
     }
 
@@ -145,6 +154,14 @@ final class StoreBenchmark implements Callable<Integer> {
             } catch (IOException e) {
                 System.out.println(e.getMessage());
             }
+        }
+    }
+
+    /** Blocks come much faster here than in a fleet, so compactions have a backlog that they would not have there. */
+    private static void awaitCompactions() throws IOException {
+        for (long before = -1, now = 0; now != before; now = ProcessUse.rocksCpuNanos()) {
+            before = now;
+            LockSupport.parkNanos(500_000_000);
         }
     }
 
