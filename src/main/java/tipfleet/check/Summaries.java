@@ -16,8 +16,11 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
+import tipfleet.ledger.Hash;
 import tipfleet.record.Attempt;
+import tipfleet.record.BlockName;
 import tipfleet.record.Entry;
+import tipfleet.record.FaultLog;
 import tipfleet.record.Publication;
 import tipfleet.record.RecordReader;
 import tipfleet.record.Source;
@@ -75,6 +78,27 @@ public final class Summaries {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
             JsonMapper.shared().writeValue(out, new Stored(VERSION, summaries));
         }
+    }
+
+    /**
+     * The tips that clients saw, in order.
+     *
+     * @param abandoned those that the last one does not descend from
+     */
+    public record Tips(List<Hash> all, List<Hash> abandoned) {}
+
+    public Tips tips() {
+        Run run = new Run(summaries, FaultLog.NONE);
+        List<BlockName> tips = run.tipChanges().stream()
+                .map(change -> change.tip().block())
+                .filter(block -> run.ledger().find(block) != null)
+                .toList();
+        return new Tips(
+                tips.stream().map(BlockName::hash).toList(),
+                tips.stream()
+                        .filter(block -> !run.ledger().isOnChainOf(block, tips.getLast()))
+                        .map(BlockName::hash)
+                        .toList());
     }
 
     List<Summary> list() {

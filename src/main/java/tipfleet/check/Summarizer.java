@@ -64,7 +64,7 @@ final class Summarizer {
                 noteIfSlow(exchange);
             }
             case Reply.Malformed malformed -> {
-                boolean meantAsAnswer = malformed.status() < 500;
+                boolean meantAsAnswer = malformed.status() < 429;
                 (meantAsAnswer ? wrongAnswers : badRefusals)
                         .add("status %d from %s: %s", malformed.status(), exchange, malformed.problem());
             }

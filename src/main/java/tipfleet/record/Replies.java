@@ -9,14 +9,16 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Holds a response to a well-formed REST query against the forms that the contract allows. */
+/** Holds a response to a well-formed query against the forms that the contract allows. */
 public final class Replies {
     private static final JsonMapper JSON = JsonMapper.shared();
+    private static final int RPC_REFUSAL = -32005;
+    private static final String NOT_JSON = "the body is not the contract's JSON";
 
     private Replies() {}
 
     /**
-     * Classifies a response.
+     * Classifies the response to a REST query.
      *
      * @param header gives a header's value by its name, or null
      * @param length how much of {@code body} is the body
@@ -29,9 +31,29 @@ public final class Replies {
                 default -> new Reply.Malformed(status, "the status is neither an answer nor a refusal");
             };
         } catch (JacksonException e) {
-            return new Reply.Malformed(status, "the body is not the contract's JSON");
+            return new Reply.Malformed(status, NOT_JSON);
         } catch (IllegalArgumentException e) {
             return new Reply.Malformed(status, "the block's name or epoch does not parse");
+        }
+    }
+
+    /** Classifies the response to a single, well-formed JSON-RPC call. */
+    public static Reply classifyRpc(int status, Function<String, @Nullable String> header, byte[] body) {
+        if (status != 429) {
+            return status == 200
+                    ? classify(status, header, body, body.length)
+                    : new Reply.Malformed(status, "the status of a JSON-RPC reply is neither 200 nor 429");
+        }
+        try {
+            JsonNode reply = JSON.readTree(body);
+            boolean proper = reply.path("error").path("code").intValue(0) == RPC_REFUSAL
+                    && !reply.has("block")
+                    && header.apply("Retry-After") == null;
+            return proper
+                    ? new Reply.Refusal("json-rpc")
+                    : new Reply.Malformed(status, "a JSON-RPC refusal has code -32005, no block and no Retry-After");
+        } catch (JacksonException e) {
+            return new Reply.Malformed(status, NOT_JSON);
         }
     }
 

@@ -1,0 +1,96 @@
+package tipfleet.chaos;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.fleet.LocalNode;
+import tipfleet.record.FaultKind;
+import tipfleet.record.FaultLogWriter;
+import tipfleet.synthetic.Publisher;
+
+/** Plays a schedule's episodes one after another, letting the fleet recover between them. */
+final class Director {
+    private static final Logger LOG = LoggerFactory.getLogger(Director.class);
+
+    /** A little more than the checker allows a rebuild, so that a node that never returns is seen not to. */
+    private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(125);
+
+    private static final Duration CALM = Duration.ofSeconds(2);
+
+    private record Cue(Step step, SplittableRandom random) {}
+
+    private final Testbed testbed;
+    private final Supervisor supervisor;
+    private final Injector injector;
+    private final Publisher ledger;
+    private final FaultLogWriter log;
+
+    Director(Testbed testbed, Supervisor supervisor, Injector injector, Publisher ledger, FaultLogWriter log) {
+        this.testbed = testbed;
+        this.supervisor = supervisor;
+        this.injector = injector;
+        this.ledger = ledger;
+        this.log = log;
+    }
+
+    /** Returns the nodes that did not recover from an episode, which ends the run, or none. */
+    List<LocalNode> play(Schedule schedule, Duration length, long seed) throws IOException, InterruptedException {
+        SplittableRandom random = new SplittableRandom(seed);
+        long deadline = System.nanoTime() + length.toNanos();
+        Thread.sleep(CALM);
+        for (Episode written : schedule.episodes()) {
+            if (System.nanoTime() - deadline > 0 || ledger.finished().isDone()) {
+                break;
+            }
+            List<Episode> episodes = written.isForEachNode()
+                    ? testbed.fleet().nodes().stream()
+                            .map(node -> written.forNode(node.id()))
+                            .toList()
+                    : List.of(written);
+            for (Episode episode : episodes) {
+                List<LocalNode> unready = play(episode, random.split());
+                if (!unready.isEmpty()) {
+                    return unready;
+                }
+            }
+            Thread.sleep(CALM);
+        }
+        return List.of();
+    }
+
+    private List<LocalNode> play(Episode episode, SplittableRandom random) throws IOException, InterruptedException {
+        LOG.info("episode: {}", episode);
+        Targets targets = new Targets(testbed);
+        List<Cue> cues = episode.steps().stream()
+                .map(step -> new Cue(step, random.split()))
+                .toList();
+        Tasks.together(cues, cue -> perform(cue, targets));
+        List<LocalNode> unready = supervisor.awaitAllReady(RECOVERY_PATIENCE);
+        if (episode.steps().stream().anyMatch(Step::pausesLedger)) {
+            // Let clients see what the fleet came back with before new blocks cover it.
+            Thread.sleep(CALM);
+            log.healing(List.of(Step.LEDGER));
+            ledger.setPaused(false);
+        }
+        return unready;
+    }
+
+    private void perform(Cue cue, Targets targets) throws IOException, InterruptedException {
+        Step step = cue.step();
+        Thread.sleep(step.offset());
+        if (step.pausesLedger()) {
+            ledger.setPaused(true);
+            log.began(FaultKind.PAUSE, List.of(Step.LEDGER));
+            return;
+        }
+        List<LocalNode> nodes = targets.take(step.targets(), cue.random());
+        if (nodes.isEmpty()) {
+            LOG.info("skipped '{}': no such node is free of faults now", step);
+        } else {
+            injector.inject(step, nodes, cue.random());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package tipfleet.chaos;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.fleet.LocalNode;
+import tipfleet.record.FaultKind;
+import tipfleet.record.FaultLogWriter;
+
+/** Logs when healed nodes are ready again. A node that ends by itself is logged as a crash, and started again. */
+final class Supervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int MAX_CRASHES = 10;
+
+    private final Testbed testbed;
+    private final FaultLogWriter log;
+    private final Set<LocalNode> faulty = new HashSet<>();
+    private final Set<LocalNode> recovering = ConcurrentHashMap.newKeySet();
+    private int crashes;
+
+    Supervisor(Testbed testbed, FaultLogWriter log) {
+        this.testbed = testbed;
+        this.log = log;
+    }
+
+    /** Leaves the nodes alone until they are released. */
+    synchronized void handOver(List<LocalNode> nodes) {
+        faulty.addAll(nodes);
+    }
+
+    /** Starts the node if it is not running, as after a kill, or if it would not go on with a full disk. */
+    synchronized void release(LocalNode node) throws IOException {
+        if (!node.isAlive()) {
+            testbed.start(node);
+        }
+        faulty.remove(node);
+        recovering.add(node);
+    }
+
+    /** Looks at every node once. */
+    void patrol() throws IOException, InterruptedException {
+        restartCrashed();
+        for (LocalNode node : new HashSet<>(recovering)) {
+            if (testbed.isReady(node) && recovering.remove(node)) {
+                log.ready(node.id());
+            }
+        }
+    }
+
+    /** Returns the nodes that were still not ready when patience ran out, or none. */
+    List<LocalNode> awaitAllReady(Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (true) {
+            Set<LocalNode> unready = new HashSet<>(recovering);
+            for (LocalNode node : testbed.fleet().nodes()) {
+                if (!testbed.isReady(node)) {
+                    unready.add(node);
+                }
+            }
+            if (unready.isEmpty() || System.nanoTime() - deadline > 0 || gaveUp()) {
+                return testbed.fleet().nodes().stream()
+                        .filter(unready::contains)
+                        .toList();
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    private synchronized boolean gaveUp() {
+        return crashes >= MAX_CRASHES;
+    }
+
+    private synchronized void restartCrashed() throws IOException {
+        for (LocalNode node : testbed.fleet().nodes()) {
+            if (!node.isAlive() && !faulty.contains(node) && !gaveUp()) {
+                crashes++;
+                LOG.warn("{} ended by itself with status {}; see {}", node, node.exitStatus(), node.log());
+                log.began(FaultKind.CRASH, List.of(node.id()));
+                log.healing(List.of(node.id()));
+                release(node);
+            }
+        }
+    }
+}
