@@ -10,10 +10,10 @@ import java.time.Duration;
  * @param request this long after it was scheduled, a request has failed
  */
 public record Patience(Duration hedge, Duration attempt, Duration request) {
+    private static final Duration LONGEST = Duration.ofMinutes(10);
+
     public static final Patience STANDARD =
             new Patience(Duration.ofMillis(100), Duration.ofSeconds(3), Duration.ofSeconds(5));
-
-    private static final Duration LONGEST = Duration.ofMinutes(10);
 
     public Patience {
         if (!hedge.isPositive() || hedge.compareTo(attempt) > 0 || hedge.compareTo(request) > 0) {
