@@ -4,8 +4,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.ethereum.Quantity;
 import tipfleet.follow.NodeClient.Call;
 import tipfleet.ledger.Account;
@@ -23,6 +29,9 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * an error and not a mix of two blocks.
  */
 final class EthereumNode implements FleetTree.Headers {
+    private static final Logger LOG = LoggerFactory.getLogger(EthereumNode.class);
+    private static final long FIRST_PAUSE_MILLIS = 20;
+    private static final long LAST_PAUSE_MILLIS = 640;
     private static final long MAINNET = 1;
 
     /** Where mainnet moved the DAO's balances by decree: no transaction, trace or header field shows it. */
@@ -79,12 +88,16 @@ final class EthereumNode implements FleetTree.Headers {
             throw new SetupException("block " + DAO_FORK_HEIGHT + " changed balances in a way that nodes do not report;"
                     + " start a new fleet from a state dump of that block or a later one");
         }
-        Set<Address> touched = block.touched(trace(block, STATE_DIFFS));
+        Set<Address> rewarded = block.rewarded();
         for (int i = 0; i < block.uncleCount(); i++) {
             JsonNode uncle = client.call("eth_getUncleByBlockHashAndIndex", hash.toString(), Quantity.format(i));
-            touched.add(Fields.address(uncle, "miner"));
+            rewarded.add(Fields.address(uncle, "miner"));
         }
-        return finish(block, chainId, accounts(touched, hash));
+        SortedMap<Address, Account> traced = block.traced(trace(block, STATE_DIFFS));
+        traced.keySet().removeAll(rewarded);
+        List<Account> changed = new ArrayList<>(confirmed(traced, hash));
+        changed.addAll(accounts(rewarded, hash));
+        return finish(block, chainId, changed);
     }
 
     /** The block with the given accounts, which for a ledger's first block are all that exist. */
@@ -109,6 +122,27 @@ final class EthereumNode implements FleetTree.Headers {
                     Fields.parse(results.next(), "nonce", Quantity::parseLong)));
         }
         return accounts;
+    }
+
+    /**
+     * Holds two witnesses against each other. Asked about its head while it mines, anvil answers from the next block,
+     * which passes in a moment. Tracers differ between clients, which does not pass, so then the node's answer stands.
+     */
+    private Collection<Account> confirmed(SortedMap<Address, Account> traced, Hash block) throws InterruptedException {
+        SortedMap<Address, Account> answers = new TreeMap<>();
+        Set<Address> disputed = new TreeSet<>(traced.keySet());
+        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis *= 2) {
+            accounts(disputed, block).forEach(account -> answers.put(account.address(), account));
+            disputed.removeIf(address -> Objects.equals(answers.get(address), traced.get(address)));
+            if (disputed.isEmpty()) {
+                return answers.values();
+            }
+            if (pauseMillis > LAST_PAUSE_MILLIS) {
+                LOG.warn("The node's trace of {} disagrees with its state; taking the state of {}", block, disputed);
+                return answers.values();
+            }
+            Thread.sleep(pauseMillis);
+        }
     }
 
     private NodeBlock withReceipts(Hash hash) throws InterruptedException {

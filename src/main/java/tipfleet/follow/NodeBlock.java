@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import tipfleet.ethereum.BlockExtras;
@@ -73,26 +74,20 @@ final class NodeBlock {
         return index -> !calls.get(index).hasNonNull("error");
     }
 
-    /**
-     * Every account that the block may have changed, but for the miners of its uncles. Only the prestate tracer's
-     * differences show internal transfers, self-destructs and delegations; only the block shows rewards and withdrawals.
-     */
-    Set<Address> touched(JsonNode stateDiffs) {
-        Set<Address> touched = new TreeSet<>();
-        for (JsonNode diff : traceResults(stateDiffs)) {
-            // Every transaction raises its sender's nonce, so no difference at all means that diffMode was ignored.
-            if (!diff.path("pre").isObject() || diff.path("post").isEmpty()) {
-                throw new NodeException("the node's prestateTracer gave no differences for " + header);
-            }
-            for (String side : List.of("pre", "post")) {
-                diff.path(side)
-                        .propertyNames()
-                        .forEach(name -> touched.add(Fields.parse(name, "address", Address::parse)));
-            }
+    /** The accounts that the transactions changed, by the prestate tracer. */
+    SortedMap<Address, Account> traced(JsonNode stateDiffs) {
+        return StateDiffs.replay(traceResults(stateDiffs));
+    }
+
+    /** Who is paid outside any transaction, and so in no trace. The miners of uncles are too. */
+    Set<Address> rewarded() {
+        Set<Address> rewarded = new TreeSet<>();
+        boolean proofOfStake = "0x0".equals(block.path("difficulty").stringValue(null));
+        if (!proofOfStake) {
+            rewarded.add(Fields.address(block, "miner"));
         }
-        touched.add(Fields.address(block, "miner"));
-        block.path("withdrawals").forEach(withdrawal -> touched.add(Fields.address(withdrawal, "address")));
-        return touched;
+        block.path("withdrawals").forEach(withdrawal -> rewarded.add(Fields.address(withdrawal, "address")));
+        return rewarded;
     }
 
     Block toBlock(long chainId, IntPredicate succeeded, List<Account> accounts) {

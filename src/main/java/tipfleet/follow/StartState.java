@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ import tools.jackson.databind.JsonNode;
  * told of, so the list must be provably whole, or the follower does not start.
  */
 final class StartState {
+    private static final Duration LONGER_THAN_MINING = Duration.ofMillis(500);
+
     private final NodeClient client;
     private final EthereumNode node;
     private final @Nullable Path file;
@@ -91,8 +94,14 @@ final class StartState {
         } catch (IOException | IllegalArgumentException e) {
             throw new SetupException("cannot use anvil's state dump: " + e.getMessage(), e);
         }
+        // While it mines the next block, anvil answers from that one. Two reads, a while apart, must agree.
+        List<Account> accounts = node.accounts(addresses, block.hash());
+        Thread.sleep(LONGER_THAN_MINING);
+        if (!accounts.equals(node.accounts(addresses, block.hash()))) {
+            throw new NodeException("anvil's state at " + block + " changed while it was being read");
+        }
         // Without those made later, the first block is the same whenever it is read.
-        return node.accounts(addresses, block.hash()).stream()
+        return accounts.stream()
                 .filter(account -> !account.equals(Account.unknown(account.address())))
                 .toList();
     }

@@ -1,11 +1,14 @@
 package tipfleet.rpc;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ledger.Address;
+import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Hash;
 import tipfleet.ledger.Hex;
 import tipfleet.rpc.BlockRef.Position;
@@ -22,6 +25,9 @@ import tools.jackson.databind.JsonNode;
 record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf addresses, List<AnyOf> topics) {
     private static final int MAX_TOPICS = 4;
     private static final int MAX_ALTERNATIVES = 1_000;
+
+    /** With more alternatives than this, parsing a member is the cheaper way to search it. */
+    private static final int MAX_TEXT_SEARCHES = 4;
 
     static LogFilter parse(JsonNode json) {
         if (!json.isObject()) {
@@ -54,6 +60,17 @@ record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf add
 
     boolean mayMatch(LogsBloom bloom) {
         return !bloom.isEmpty() && addresses.mayBeIn(bloom) && topics.stream().allMatch(topic -> topic.mayBeIn(bloom));
+    }
+
+    /** Looks at a transaction's member as text, which is several times cheaper than parsing it. */
+    boolean mayMatch(Bytes member) {
+        byte[] folded = member.array().clone();
+        for (int i = 0; i < folded.length; i++) {
+            // Lowers the case of hex digits, and unlike toLowerCase it compiles to vector instructions.
+            folded[i] |= 0x20;
+        }
+        String text = new String(folded, ISO_8859_1);
+        return addresses.mayBeIn(text) && topics.stream().allMatch(topic -> topic.mayBeIn(text));
     }
 
     boolean matches(JsonNode log) {
@@ -90,6 +107,12 @@ record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf add
 
         boolean matches(JsonNode value) {
             return values.isEmpty() || values.containsKey(value.stringValue("").toLowerCase(Locale.ROOT));
+        }
+
+        boolean mayBeIn(String text) {
+            return values.isEmpty()
+                    || values.size() > MAX_TEXT_SEARCHES
+                    || values.keySet().stream().anyMatch(text::contains);
         }
 
         boolean mayBeIn(LogsBloom bloom) {

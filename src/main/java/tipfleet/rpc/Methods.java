@@ -127,6 +127,9 @@ final class Methods {
                 continue;
             }
             chain.forEachTransaction(block, stored -> {
+                if (!filter.mayMatch(stored.transaction().ethereum())) {
+                    return;
+                }
                 for (JsonNode log : extras(stored, member).logs()) {
                     if (filter.matches(log)) {
                         Shapes.log(stored, log, out);

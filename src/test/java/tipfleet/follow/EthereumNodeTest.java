@@ -7,6 +7,7 @@ import static tipfleet.follow.ScriptedServer.json;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +58,10 @@ class EthereumNodeTest {
             [{'blockHash':'#1','transactionHash':'#7','status':'0x1','logs':[],
               'gasUsed':'0xa','effectiveGasPrice':'0x3','blobGasUsed':'0x2','blobGasPrice':'0x5'}]
             """);
-        results.put("prestateTracer", "[{'txHash':'#7','result':{'pre':{'@1':{},'@2':{}},'post':{'@1':{},'@3':{}}}}]");
+        results.put("prestateTracer", """
+            [{'txHash':'#7','result':{'pre':{'@0':{'balance':'0x9'},'@1':{'balance':'0x1'},'@2':{'nonce':2}},
+                                      'post':{'@1':{'nonce':1},'@2':{'balance':'0x2'},'@3':{'balance':'0x3','nonce':3}}}}]
+            """);
     }
 
     @Test
@@ -67,7 +71,27 @@ class EthereumNodeTest {
         assertThat(block.accounts())
                 .map(Account::balance)
                 .map(Amount::digits)
-                .containsExactly("1", "2", "3", "4", "5", "6");
+                .containsExactly("0", "1", "2", "3", "4", "5", "6");
+    }
+
+    @Test
+    void aBalanceFromTheNextBlockIsNotBelieved() throws Exception {
+        Block truth = node.read(BLOCK, 5);
+        var honest = server.script;
+        AtomicInteger lies = new AtomicInteger(6);
+        server.script = (method, params) -> method.equals("eth_getBalance") && lies.getAndDecrement() > 0
+                ? json("'0xbad'")
+                : honest.apply(method, params);
+
+        assertThat(node.read(BLOCK, 5)).isEqualTo(truth);
+    }
+
+    @Test
+    void theNodesStateOutlastsATracerThatDisagrees() throws Exception {
+        Block truth = node.read(BLOCK, 5);
+        change("prestateTracer", "'0x3'", "'0xbad'");
+
+        assertThat(node.read(BLOCK, 5)).isEqualTo(truth);
     }
 
     @Test

@@ -11,6 +11,7 @@ import static tipfleet.rpc.RpcFixture.transactionHash;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,13 @@ class LogsTest {
 
         assertThat(logs.valueStream().map(log -> log.get("data").stringValue()).collect(Collectors.joining(" ")))
                 .isEqualTo(names);
+    }
+
+    @Test
+    void aLogPublishedInUpperCaseIsFound() {
+        rpc.add("{}", List.of(withLogs(4, "{'address':'" + ALICE.toString().toUpperCase(Locale.ROOT) + "'}")));
+
+        assertThat(rpc.result("eth_getLogs", expand("{'address':'$A'}"))).hasSize(1);
     }
 
     @Test

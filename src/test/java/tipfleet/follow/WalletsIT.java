@@ -1,0 +1,79 @@
+package tipfleet.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.Installation;
+import tipfleet.fleet.LocalFleet;
+import tipfleet.fleet.LocalNode;
+import tipfleet.fleet.Role;
+
+/** anvil, the follower, a fleet and HAProxy, read by viem and ethers. The assertions are in src/test/wallets. */
+@Tag("tools")
+class WalletsIT {
+    @TempDir
+    private Path folder;
+
+    @Test
+    @SuppressWarnings("try") // The follower and the balancer only have to be running.
+    void noPaymentVanishesUnlessItsBlockWasAbandoned() throws Exception {
+        try (Anvil anvil = new Anvil(folder);
+                LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1));
+                Child follower = Child.follower(fleet, anvil.url);
+                Child balancer = haproxy(fleet)) {
+            URI rpc = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort() + "/rpc");
+            List<LocalNode> replicas = fleet.nodes(Role.REPLICA);
+            replicas.forEach(replica -> awaitAnswer(replica.url().resolve("/rpc")));
+            awaitAnswer(rpc);
+
+            String program = Child.WALLETS.resolve("target/main.js").toString();
+            try (Child wallets =
+                    Child.start(folder, new ProcessBuilder("node", program, anvil.url.toString(), rpc.toString()))) {
+                await().atMost(Child.PATIENCE)
+                        .until(() -> wallets.output().contains("started")
+                                || !wallets.process().isAlive());
+                for (LocalNode replica : replicas) {
+                    replica.kill();
+                    replica.start();
+                    awaitAnswer(replica.url().resolve("/rpc"));
+                }
+                wallets.process().getOutputStream().close();
+
+                String report = wallets.awaitExit(0);
+                System.out.println(report);
+                assertThat(report).contains("\"vanished\"");
+            }
+        }
+    }
+
+    private Child haproxy(LocalFleet fleet) throws IOException {
+        Path servers = Files.writeString(
+                folder.resolve("replicas.cfg"),
+                fleet.nodes(Role.REPLICA).stream()
+                        .map(replica -> "    server " + replica.id() + " " + replica.endpoint() + "\n")
+                        .collect(Collectors.joining("", "backend replicas\n", "")));
+        ProcessBuilder builder = new ProcessBuilder(
+                "haproxy", "-db", "-f", Installation.etc("haproxy.cfg").toString(), "-f", servers.toString());
+        builder.environment()
+                .put("TIPFLEET_BIND", "127.0.0.1:" + fleet.settings().balancerPort());
+        return Child.start(folder, builder);
+    }
+
+    private static void awaitAnswer(URI rpc) {
+        try (NodeClient client = new NodeClient(rpc, 1)) {
+            await().atMost(Child.PATIENCE)
+                    .ignoreExceptionsInstanceOf(NodeException.class)
+                    .until(() -> client.call("eth_blockNumber").isString());
+        }
+    }
+}
