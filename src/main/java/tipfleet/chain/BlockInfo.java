@@ -17,6 +17,12 @@ public record BlockInfo(BlockHeader header, long sizeBytes, Hash digest) {
         return header.height();
     }
 
+    /** The default hashes through nested records, which took most of the time spent planning imports. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode(digest.w0());
+    }
+
     @Override
     public String toString() {
         return header.toString();
