@@ -84,6 +84,7 @@ final class PublishRoute implements ApiServer.Handler {
                     "the block is registered, but the tip has not reached it in %d s; post it again to wait longer"
                             .formatted(FeedClient.TIP_WAIT.toSeconds()));
         }
+        registrar.awaitHandover();
         return new Receipt(accepted.height(), accepted.hash(), fate);
     }
 }

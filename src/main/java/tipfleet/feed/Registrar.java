@@ -17,6 +17,7 @@ import tipfleet.chain.Peer;
 import tipfleet.chain.Verdict;
 import tipfleet.net.ApiException;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
 
@@ -51,6 +52,7 @@ final class Registrar {
     /** The chain, while it comes from the node that is believed to lead. */
     private volatile @Nullable Chain current;
 
+    private volatile long tipHeardNanos = System.nanoTime();
     private volatile List<Peer> replicas = List.of();
 
     Registrar(Peer self) {
@@ -74,6 +76,11 @@ final class Registrar {
 
     Chain awaitChain() throws InterruptedException {
         return orAway(await(PATIENCE, Function.identity()));
+    }
+
+    /** A tip is committed ahead of its handover, and until then replicas still answer from the one before. */
+    void awaitHandover() throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(tipHeardNanos + Timing.atMost(Timing.MAX_HANDOVER_LEAD) - System.nanoTime());
     }
 
     /** Returns the committed verdict. If this throws, the block may or may not be registered. */
@@ -149,6 +156,9 @@ final class Registrar {
         if (term >= chainTerm || update.toVersion() >= chain.version()) {
             chainTerm = Math.max(chainTerm, term);
             Chain updated = update.applyTo(latest());
+            if (updated.epoch() != latest().epoch()) {
+                tipHeardNanos = System.nanoTime();
+            }
             chain = updated;
             current = updated.version() >= update.toVersion() ? updated : null;
         }

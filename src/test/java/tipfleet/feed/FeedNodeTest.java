@@ -35,6 +35,7 @@ import tipfleet.net.ApiClient;
 import tipfleet.net.Credentials;
 import tipfleet.net.Network;
 import tipfleet.net.Ports;
+import tipfleet.protocol.Timing;
 import tipfleet.publish.FeedClient;
 import tipfleet.publish.Receipt;
 import tipfleet.publish.RefusedException;
@@ -146,9 +147,11 @@ class FeedNodeTest {
         assertThat(ancestor).isNotDone();
         assertThat(abandoned).isNotDone();
 
+        long committedNanos = System.nanoTime();
         coordinator.moveTip(winner.hash());
 
         assertThat(ancestor.get().status()).isEqualTo(Receipt.Status.TIP);
+        assertThat(System.nanoTime() - committedNanos).isGreaterThan(Timing.MAX_HANDOVER_LEAD);
         assertThat(abandoned.get().status()).isEqualTo(Receipt.Status.ABANDONED);
     }
 
