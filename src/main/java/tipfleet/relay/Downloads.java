@@ -45,7 +45,7 @@ final class Downloads implements Connection.Handler {
         this.loop = loop;
         this.uploads = uploads;
         this.metrics = metrics;
-        requestSoon = loop.coalesced(this::request);
+        requestSoon = loop.coalesced(Duration.ZERO, this::request);
         links = new SourceLinks(loop, dial, this, this::sourcesChanged);
     }
 

@@ -2,6 +2,7 @@ package tipfleet.relay;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -48,17 +49,22 @@ final class Loop {
         });
     }
 
-    /** A trigger that runs the task once after the present batch of reads, however often it is pulled meanwhile. */
-    Runnable coalesced(Runnable task) {
+    /**
+     * A trigger that runs the task once, however often it is pulled meanwhile: after the present batch of reads, and no
+     * sooner than {@code gap} after the last run.
+     */
+    Runnable coalesced(Duration gap, Runnable task) {
         return new Runnable() {
             private boolean due;
+            private long nextNanos = System.nanoTime();
 
             @Override
             public void run() {
                 if (!due) {
                     due = true;
-                    execute(() -> {
+                    after(nextNanos - System.nanoTime(), () -> {
                         due = false;
+                        nextNanos = System.nanoTime() + gap.toNanos();
                         task.run();
                     });
                 }

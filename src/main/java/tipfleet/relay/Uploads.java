@@ -18,6 +18,9 @@ import tipfleet.ledger.Hash;
 final class Uploads implements Connection.Handler {
     static final int MAX_WANTS = 1024;
 
+    /** Offers are batched: one packet to every sink for every chunk would outnumber the packets that carry the block. */
+    static final Duration ANNOUNCE_GAP = Duration.ofMillis(4);
+
     private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
     private static final int MAX_WAITING_REQUESTS = 16_384;
 
@@ -42,7 +45,7 @@ final class Uploads implements Connection.Handler {
         this.loop = loop;
         this.shelf = shelf;
         this.metrics = metrics;
-        announceSoon = loop.coalesced(this::announce);
+        announceSoon = loop.coalesced(ANNOUNCE_GAP, this::announce);
     }
 
     void accepted(Channel channel) {

@@ -33,8 +33,8 @@ final class RelayBenchmark {
             List<Node> replicas = IntStream.range(0, Integer.parseInt(args[1]))
                     .mapToObj(n -> fleet.node("replica-" + n))
                     .toList();
-            Map<String, Sources> plan =
-                    Topology.plan(List.of(feed.peer), replicas.stream().map(node -> node.peer).toList(), Set.of());
+            Map<String, Sources> plan = Topology.plan(
+                    List.of(feed.peer), replicas.stream().map(node -> node.peer).toList(), Set.of());
             replicas.forEach(node -> node.relay.sources(plan.get(node.peer.id())));
             List<Node> paused = replicas.stream()
                     .filter(node -> plan.get(node.peer.id()).relays().contains(feed.peer))
@@ -80,7 +80,8 @@ final class RelayBenchmark {
         for (Node node : replicas) {
             Files.delete(node.path(block));
         }
-        return new Run(median(millis), millis.getLast(), cpuMillis, (feed.metric("sent_bytes") - sentBefore) / BLOCK_BYTES);
+        return new Run(
+                median(millis), millis.getLast(), cpuMillis, (feed.metric("sent_bytes") - sentBefore) / BLOCK_BYTES);
     }
 
     private static Duration cpu() {

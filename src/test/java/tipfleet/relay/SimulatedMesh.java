@@ -5,8 +5,11 @@ import static tipfleet.relay.SpreadSimulation.CHUNK_BYTES;
 import static tipfleet.relay.SpreadSimulation.FEED;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +23,8 @@ final class SimulatedMesh {
     private final SimulatedNetwork network;
     private final List<ChunkScheduler<Integer, Integer>> schedulers = new ArrayList<>();
     private final List<List<Offers<Integer>>> offersByNodeAndBlock = new ArrayList<>();
+    private final Set<Offers<Integer>> announcementsDue = new HashSet<>();
+    private final Map<Offers<Integer>, Long> nextAnnouncementNanos = new HashMap<>();
 
     static SpreadSimulation.Scheme scheme(int rings, int feedSinks, boolean rationed) {
         return fleet -> new SimulatedMesh(fleet).start(rings, feedSinks, rationed);
@@ -82,6 +87,18 @@ final class SimulatedMesh {
     }
 
     private void announce(int source, int block) {
+        Offers<Integer> offers = offers(source, block);
+        if (announcementsDue.add(offers)) {
+            long waitNanos = nextAnnouncementNanos.getOrDefault(offers, 0L) - network.nowNanos();
+            network.after(Math.max(0, waitNanos), source, () -> {
+                announcementsDue.remove(offers);
+                nextAnnouncementNanos.put(offers, network.nowNanos() + Uploads.ANNOUNCE_GAP.toNanos());
+                announceNow(source, block);
+            });
+        }
+    }
+
+    private void announceNow(int source, int block) {
         offers(source, block)
                 .announce((sink, chunks) -> network.send(source, sink, 0, () -> {
                     schedulers.get(sink).offered(source, block, chunks);

@@ -33,6 +33,7 @@ final class SimulatedNetwork {
     private final long[] downlinkFreeNanos;
     private final long[] stopsNanos;
     final long[] sentBytes;
+    long offersSent;
     private long nowNanos;
     private long sequence;
 
@@ -85,6 +86,7 @@ final class SimulatedNetwork {
     void send(int from, int to, int bytes, Runnable arrival) {
         Connection connection = connections.computeIfAbsent(from * 1_000_003L + to, _ -> new Connection());
         sentBytes[from] += bytes;
+        offersSent += bytes == 0 ? 1 : 0;
         long onLink = Math.max(nowNanos, connection.sentNanos) + nanos(bytes, Math.min(linkMbps[from], linkMbps[to]));
         uplinkFreeNanos[from] = Math.max(nowNanos, uplinkFreeNanos[from]) + nanos(bytes, totalMbps[from]);
         connection.sentNanos = bytes == 0 ? onLink : Math.max(onLink, uplinkFreeNanos[from]);

@@ -33,7 +33,8 @@ final class SpreadSimulation {
     record Scenario(int replicas, Fault fault, int faulty, int blocks, int extraRoundTripMillis) {}
 
     /** Times are until a healthy replica has every block. */
-    record Result(long medianMillis, long lastMillis, double feedCopies, double copiesPerReplica) {}
+    record Result(
+            long medianMillis, long lastMillis, double feedCopies, double copiesPerReplica, long offersPerReplica) {}
 
     interface Scheme {
         /** Wires up the fleet and starts sending. Returns one of the feed's sinks. */
@@ -119,6 +120,7 @@ final class SpreadSimulation {
                 millis[millis.length / 2],
                 millis[millis.length - 1],
                 network.sentBytes[FEED] / copyBytes,
-                Arrays.stream(network.sentBytes).sum() / copyBytes / scenario.replicas);
+                Arrays.stream(network.sentBytes).sum() / copyBytes / scenario.replicas,
+                network.offersSent / scenario.replicas);
     }
 }

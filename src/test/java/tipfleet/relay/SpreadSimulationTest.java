@@ -23,6 +23,7 @@ class SpreadSimulationTest {
         assertThat(result.lastMillis()).isLessThan(600);
         assertThat(result.feedCopies()).isLessThan(2);
         assertThat(result.copiesPerReplica()).isLessThan(1.05);
+        assertThat(result.offersPerReplica()).isLessThan(Topology.RINGS * SpreadSimulation.CHUNKS / 2);
     }
 
     @Test
