@@ -120,7 +120,8 @@ public record Chain(
 
     /**
      * Says what registering the block would do. The limit counts heights, not blocks, so a fork always has room,
-     * however long the tip has been held.
+     * however long the tip has been held. It is waived when the tip is the head, since waiting would not help
+     * then: the ledger is returning to a long branch that it had abandoned.
      */
     public Verdict judge(BlockInfo block, int maxAhead) {
         BlockInfo known = known(block.hash());
@@ -141,7 +142,8 @@ public record Chain(
         if (block.height() - 1 != (parent == null ? root.height() : parent.height())) {
             return Verdict.WRONG_HEIGHT;
         }
-        if (block.height() - (tip == null ? root.height() : tip.block().height()) > maxAhead) {
+        long ahead = block.height() - (tip == null ? root.height() : tip.block().height());
+        if (ahead > maxAhead && !successors().isEmpty()) {
             return Verdict.TOO_FAR_AHEAD;
         }
         return forks(block) && abandonedTips() >= MAX_ABANDONED_TIPS ? Verdict.FORK_TOO_DEEP : Verdict.REGISTERED;

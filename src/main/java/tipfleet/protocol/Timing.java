@@ -32,8 +32,8 @@ public final class Timing {
     /** The furthest ahead that a handover is ever scheduled. */
     public static final long MAX_HANDOVER_LEAD = 250 * MILLISECOND;
 
-    /** Any two clocks run at rates within one part in this many. NTP's slewing stays within one in 2,000. */
-    private static final long DRIFT_DIVISOR = 100;
+    /** Any two clocks run at rates within one part in this many. Two crystals that nothing slews: one in 5,000. */
+    private static final long DRIFT_DIVISOR = 500;
 
     private Timing() {}
 

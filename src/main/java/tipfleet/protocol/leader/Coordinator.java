@@ -49,8 +49,8 @@ public final class Coordinator {
         if (log.state().term() > term) {
             deposed();
         } else if (leader != null) {
-            feeds.committed(term, command, outcome, log);
             leader.committed(command, outcome, now);
+            feeds.committed(term, command, outcome, log.chain(), leader.tipStartsIn(now));
         } else if (log.state().term() == term) {
             leader = new Leader(term, election.at(), policy, log, effects, now);
             replicaLinks.announceToAll(term, now);
@@ -119,7 +119,8 @@ public final class Coordinator {
     public void fromFeed(Outbox<ToFeed> link, FromFeed message) {
         if (leader != null) {
             switch (message) {
-                case FromFeed.Subscribe subscribe -> feeds.subscribe(leader.term(), link, subscribe.feed(), log);
+                case FromFeed.Subscribe subscribe ->
+                    feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), Timing.MAX_HANDOVER_LEAD);
                 case FromFeed.Register register ->
                     effects.propose(leader.term(), new Command.RegisterBlock(register.block(), policy.maxAhead()));
             }
@@ -153,8 +154,9 @@ public final class Coordinator {
         }
     }
 
-    /** Takes time in proportion to the fleet. */
+    /** Shows a tip only once no replica can answer from the one before. Takes time in proportion to the fleet. */
     public FleetStatus status(long now) {
-        return StatusReport.of(log.state(), leader, now);
+        boolean started = leader == null ? now >= log.tipStartsBy() : leader.tipStartsIn(now) == 0;
+        return StatusReport.of(log.state(), started ? log.chain() : log.chainBeforeTip(), leader, now);
     }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import tipfleet.chain.Chain;
 import tipfleet.chain.ChainUpdate;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Sources;
@@ -42,12 +43,12 @@ final class Feeds {
         links.forEach(link -> link.send(new ToFeed.Leading(term)));
     }
 
-    void subscribe(long term, Outbox<ToFeed> link, Peer feed, Replay log) {
+    void subscribe(long term, Outbox<ToFeed> link, Peer feed, Chain chain, long tipStartsIn) {
         // The link of a feed whose machine lost power can look open for a long time.
         subscribers.values().removeIf(old -> old.id().equals(feed.id()));
         subscribers.put(link, feed);
         assigned.remove(link);
-        link.send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(log.chain())));
+        link.send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), tipStartsIn));
         effects.peersChanged();
     }
 
@@ -56,10 +57,10 @@ final class Feeds {
         assigned.clear();
     }
 
-    void committed(long term, Command command, Outcome outcome, Replay log) {
+    void committed(long term, Command command, Outcome outcome, Chain chain, long tipStartsIn) {
         if (outcome instanceof Outcome.ChainAdvanced advanced) {
-            ChainUpdate update = new ChainUpdate.Events(log.chain().version() - 1, List.of(advanced.event()));
-            subscribers.keySet().forEach(link -> link.send(new ToFeed.ChainChanged(term, update)));
+            ChainUpdate update = new ChainUpdate.Events(chain.version() - 1, List.of(advanced.event()));
+            subscribers.keySet().forEach(link -> link.send(new ToFeed.ChainChanged(term, update, tipStartsIn)));
         }
         if (command instanceof Command.RegisterBlock register) {
             Verdict verdict = outcome instanceof Outcome.NotRegistered refused ? refused.verdict() : Verdict.REGISTERED;

@@ -19,12 +19,16 @@ final class Grants {
     /** A replica whose last proof of hearing is this old is asked for another at once, before it counts as silent. */
     private static final long NEARLY_SILENT = Timing.SILENCE / 2;
 
+    /** A renewal whose lease has time in hand waits this long for others, or rounds would run back to back. */
+    private static final long GATHERING = 15 * Timing.MILLISECOND;
+
     private final long term;
     private final Replay log;
     private final Effects effects;
     private Map<Member, ToReplica.Receipt> inRound = new LinkedHashMap<>();
     private Map<Member, ToReplica.Receipt> awaitingRound = new LinkedHashMap<>();
     private long round;
+    private long roundDueAt = Timing.NEVER;
     private long sequence;
     private long notBefore;
     private long cap = Timing.NEVER;
@@ -54,7 +58,22 @@ final class Grants {
 
     void answerAfterRound(Member member, ToReplica.Receipt renewal) {
         awaitingRound.put(member, renewal);
-        startRound();
+        boolean canWait = member.lease.lastUntil() - renewal.arrivedAt() > Timing.RENEWAL_INTERVAL;
+        roundDueAt = Math.min(roundDueAt, renewal.arrivedAt() + (canWait ? GATHERING : 0));
+    }
+
+    /** Starts a round if one is due and none is open. */
+    void advance(long now) {
+        if (now >= nextDeadline()) {
+            inRound = awaitingRound;
+            awaitingRound = new LinkedHashMap<>();
+            roundDueAt = Timing.NEVER;
+            effects.startRound(term, ++round);
+        }
+    }
+
+    long nextDeadline() {
+        return inRound.isEmpty() ? roundDueAt : Timing.NEVER;
     }
 
     void roundConfirmed(long confirmedRound, long now) {
@@ -63,7 +82,7 @@ final class Grants {
         }
         Map<Member, ToReplica.Receipt> covered = inRound;
         inRound = new LinkedHashMap<>();
-        startRound();
+        advance(now);
         covered.forEach((member, renewal) -> {
             member.confirmed = renewal;
             ChainUpdate update = log.eventsSince(member.chainVersion);
@@ -76,14 +95,6 @@ final class Grants {
     /** Tells a replica of a change without being asked, if it has had a renewal confirmed in this term. */
     void push(Member member, long now) {
         send(member, log.eventsSince(member.chainVersion), now);
-    }
-
-    private void startRound() {
-        if (inRound.isEmpty() && !awaitingRound.isEmpty()) {
-            inRound = awaitingRound;
-            awaitingRound = new LinkedHashMap<>();
-            effects.startRound(term, ++round);
-        }
     }
 
     private void send(Member member, @Nullable ChainUpdate update, long now) {

@@ -111,6 +111,7 @@ final class Leader {
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         rosterLog.advance(now);
+        grants.advance(now);
 
         Registered next = nextTip();
         long readyAt = next == null ? Timing.NEVER : Math.max(grants.notBefore(), forkSettlesAt(next));
@@ -124,7 +125,7 @@ final class Leader {
 
     long nextDeadline() {
         long members = Math.min(fleet.nextDeadline(), Math.min(stragglers.nextDeadline(), rosterLog.nextDeadline()));
-        return Math.min(members, Math.min(handover.nextDeadline(), nextTipAt));
+        return Math.min(Math.min(members, grants.nextDeadline()), Math.min(handover.nextDeadline(), nextTipAt));
     }
 
     void assignSources(Map<String, Sources> plan) {
@@ -139,6 +140,11 @@ final class Leader {
 
     long term() {
         return term;
+    }
+
+    /** How long replicas may still answer from the tip before the present one. */
+    long tipStartsIn(long now) {
+        return Math.max(0, grants.notBefore() - now);
     }
 
     Fleet fleet() {

@@ -26,6 +26,7 @@ final class Replay {
     private final Map<String, Long> lingeringLeases = new HashMap<>();
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
     private List<ChainEvent> recentEvents = List.of();
+    private Chain chainBeforeTip = Chain.EMPTY;
     private long tipOrder;
     private long tipStartsBy = Timing.LONG_AGO;
     private long unknownLeasesEnd = Timing.LONG_AGO;
@@ -38,6 +39,7 @@ final class Replay {
         if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event)) {
             remember(event);
             if (command instanceof Command.MoveTip move) {
+                chainBeforeTip = before;
                 tipOrder = chain().tipOrder();
                 tipStartsBy = now + Timing.atMost(move.startsInNanos());
             } else {
@@ -58,6 +60,7 @@ final class Replay {
         state = new ReplicatedState(snapshot);
         recentEvents = List.of();
         lingeringLeases.clear();
+        chainBeforeTip = chain();
         tipOrder = chain().tipOrder();
         tipStartsBy = now + Timing.atMost(Timing.MAX_HANDOVER_LEAD);
         unknownLeasesEnd = now + Timing.atMost(Timing.LEASE);
@@ -69,6 +72,11 @@ final class Replay {
 
     Chain chain() {
         return state.chain();
+    }
+
+    /** The chain as it was just before the tip last moved. */
+    Chain chainBeforeTip() {
+        return chainBeforeTip;
     }
 
     long tipOrder() {

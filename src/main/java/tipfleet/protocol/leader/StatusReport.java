@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Chain;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.log.RosterEntry;
 
@@ -16,7 +17,7 @@ final class StatusReport {
 
     private StatusReport() {}
 
-    static FleetStatus of(ReplicatedState state, @Nullable Leader leader, long now) {
+    static FleetStatus of(ReplicatedState state, Chain chain, @Nullable Leader leader, long now) {
         Map<Long, Long> heightByOrder = new HashMap<>();
         state.chain().blocks().forEach(entry -> heightByOrder.put(entry.order(), entry.height()));
         List<FleetStatus.Replica> replicas = state.roster().stream()
@@ -35,7 +36,6 @@ final class StatusReport {
                             member == null ? null : member.trouble);
                 })
                 .toList();
-        return new FleetStatus(
-                state.chain(), replicas, state.tooDeepFork(), leader == null ? null : leader.report(now));
+        return new FleetStatus(chain, replicas, state.tooDeepFork(), leader == null ? null : leader.report(now));
     }
 }
