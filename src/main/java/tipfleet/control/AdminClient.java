@@ -100,7 +100,7 @@ public final class AdminClient {
     }
 
     /** The body of {@code POST /v1/drain}. */
-    public record Drain(String replica, boolean drained) {}
+    public record Drain(String replica, Boolean drained) {}
 
     /** The body of {@code POST /v1/members/replace}. */
     public record Replacement(String seat, String address) {}

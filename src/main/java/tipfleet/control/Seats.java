@@ -2,6 +2,8 @@ package tipfleet.control;
 
 import static java.util.stream.Collectors.joining;
 
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -16,7 +18,7 @@ public record Seats(Map<String, Endpoint> endpoints) {
         if (endpoints.size() != 1 && endpoints.size() != 3 && endpoints.size() != 5) {
             throw new IllegalArgumentException("a cluster has 1, 3 or 5 coordinators, not " + endpoints.size());
         }
-        endpoints.values().forEach(Seats::requireNodePort);
+        endpoints.values().forEach(Seats::requireNodeAddress);
         if (endpoints.values().stream().distinct().count() < endpoints.size()) {
             throw new IllegalArgumentException("two coordinators have the same address");
         }
@@ -37,7 +39,12 @@ public record Seats(Map<String, Endpoint> endpoints) {
         return new Seats(endpoints);
     }
 
-    public static Endpoint requireNodePort(Endpoint node) {
+    public static Endpoint requireNodeAddress(Endpoint node) {
+        try {
+            new URI("http", null, node.host(), node.port(), null, null, null).parseServerAuthority();
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(node.host() + " is no host name or address", e);
+        }
         if (node.port() < 1 || node.port() > 65_536 - Ports.PER_NODE) {
             throw new IllegalArgumentException("a node's port is from 1 to " + (65_536 - Ports.PER_NODE));
         }

@@ -72,6 +72,7 @@ final class AdminRoutes {
     private void drain(ApiCall call) throws IOException, InterruptedException {
         Drain drain = required("the body", call.json(Drain.class));
         required("replica", drain.replica());
+        required("drained", drain.drained());
         Optional<URI> leader = atLeader(call, "/v1/drain");
         if (leader.isPresent()) {
             try {

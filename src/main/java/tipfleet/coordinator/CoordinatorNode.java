@@ -96,6 +96,7 @@ public final class CoordinatorNode implements AutoCloseable {
         peers.start(member, settings.port(), resources);
         member.start();
         admin.start();
+        LowPriority.threads("rehearsal", 19).newThread(Rehearsal::run).start();
         logThread.schedule(() -> remindWhileRecovering(logThread), FIRST_REMINDER.toNanos());
         LOG.info("{} is listening at {}", settings.id(), reporter.url(admin.endpoint()));
     }

@@ -58,7 +58,7 @@ final class MoveRegister {
         }
         long generation =
                 book.moves().stream().mapToLong(Move::generation).max().orElse(0) + 1;
-        Move move = new Move(seat, generation, Seats.requireNodePort(to));
+        Move move = new Move(seat, generation, Seats.requireNodeAddress(to));
         learn(List.of(move));
         return move;
     }

@@ -1,0 +1,172 @@
+package tipfleet.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static tipfleet.coordinator.HollowFleet.until;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.control.FleetView;
+import tipfleet.fleet.FreePorts;
+import tipfleet.fleet.LocalNode;
+import tipfleet.net.Ports;
+
+/** Three real coordinator processes. Each story ends with the tip moving on from the last one served. */
+class CoordinatorFaultsIT {
+    private Path folder;
+    private HollowFleet fleet;
+
+    @BeforeEach
+    void start(@TempDir Path temporary) throws Exception {
+        folder = temporary;
+        fleet = new HollowFleet(folder, 3);
+        fleet.addReplicas(5);
+        fleet.advance();
+        fleet.awaitAllVoting();
+    }
+
+    @AfterEach
+    void stop() {
+        fleet.close();
+    }
+
+    @Test
+    void theTipOutlivesALeaderThatIsPausedKilledOrStopped() throws Exception {
+        LocalNode paused = fleet.leader();
+        paused.pause();
+        fleet.advance();
+        paused.resume();
+        fleet.awaitAllVoting();
+
+        LocalNode killed = fleet.leader();
+        killed.kill();
+        fleet.advance();
+        killed.start();
+        until("it is back", () -> votes(killed));
+        fleet.awaitAllVoting();
+
+        LocalNode stopped = fleet.leader();
+        stopped.stop();
+        assertThat(stopped.exitStatus()).isZero();
+        assertThat(stopped.log()).content().contains("no longer leading");
+        fleet.advance();
+        assertThat(fleet.admin.fleet().tip().height()).isEqualTo(4);
+    }
+
+    @Test
+    void readsStopWithoutAQuorumAndResumeWithIt() throws Exception {
+        LocalNode alone = fleet.leader();
+        List<LocalNode> followers = fleet.followers();
+        followers.forEach(LocalNode::kill);
+        until("every lease has lapsed", () -> fleet.replicas.stream().allMatch(replica -> replica.answer() < 0));
+        until("the survivor says so", () -> fleet.viewOf(alone).leader() == null);
+        FleetView view = fleet.viewOf(alone);
+        assertThat(view.tip().height()).isEqualTo(1);
+        assertThat(view.alarms()).extracting(FleetView.Alarm::code).contains("no_leader", "coordinator_unreachable");
+
+        followers.forEach(LocalNode::start);
+        fleet.awaitHeadServed();
+        fleet.advance();
+    }
+
+    @Test
+    void anOldDiskAndALaggingNodeDoNotMoveTheTipBack() throws Exception {
+        LocalNode onlyCopy = fleet.leader();
+        LocalNode lagging = fleet.followers().getFirst();
+        LocalNode forgetful = fleet.followers().getLast();
+        byte[] backup = Files.readAllBytes(log(forgetful));
+        lagging.kill();
+        fleet.advance();
+        fleet.advance();
+        onlyCopy.kill();
+        forgetful.kill();
+        Files.write(log(forgetful), backup);
+        lagging.start();
+        forgetful.start();
+
+        until("both wait for the third", () -> awaitsOnly(lagging, onlyCopy) && awaitsOnly(forgetful, onlyCopy));
+        await().during(Duration.ofSeconds(3)).until(() -> !votes(lagging) && !votes(forgetful));
+
+        onlyCopy.start();
+        fleet.awaitHeadServed();
+        assertThat(fleet.admin.fleet().tip().epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void aWipedNodeRecoversAndTheOperatorCanWriteOffALostOne() throws Exception {
+        LocalNode wiped = fleet.followers().getFirst();
+        LocalNode lost = fleet.followers().getLast();
+        wiped.kill();
+        Files.move(wiped.data(), folder.resolve("removed"));
+        wiped.start();
+        until("it has recovered", () -> votes(wiped));
+        lost.kill();
+        fleet.advance();
+
+        wiped.kill();
+        wiped.start();
+        until("it waits for the lost node", () -> awaitsOnly(wiped, lost));
+        assertThat(Cli.run("members", "write-off", fleet.options(), lost.id())).contains("2 of the nodes");
+        fleet.advance();
+        assertThat(fleet.admin.fleet().tip().height()).isEqualTo(3);
+    }
+
+    @Test
+    void aReplacementAtANewAddressIsFoundByEveryone() throws Exception {
+        LocalNode replaced = fleet.followers().getFirst();
+        replaced.kill();
+        int port = FreePorts.findRange(Ports.PER_NODE);
+        Cli.run("members", "replace", fleet.options(), replaced.id(), "127.0.0.1:" + port);
+        replaced.start(builder -> {
+            List<String> command = builder.command();
+            command.set(command.indexOf("--port") + 1, Integer.toString(port));
+            command.set(
+                    command.indexOf("--data") + 1, folder.resolve("newcomer").toString());
+            command.replaceAll(word -> word.replace("=" + replaced.endpoint(), "=127.0.0.1:" + port));
+        });
+        until(
+                "the newcomer votes",
+                () -> fleet.admin.fleet().coordinators().stream()
+                        .anyMatch(node ->
+                                node.url().endsWith(":" + port) && node.role().equals("follower")));
+        until(
+                "the replicas and the feed link to it",
+                () -> fleet.metrics("http://127.0.0.1:" + port).contains("tipfleet_coordinator_links 6.0"));
+
+        // The old settings of a node that restarts still name the old address.
+        LocalNode restarted = fleet.coordinators().stream()
+                .filter(node -> !node.equals(replaced))
+                .findFirst()
+                .orElseThrow();
+        LocalNode third = fleet.coordinators().stream()
+                .filter(node -> !List.of(replaced, restarted).contains(node))
+                .findFirst()
+                .orElseThrow();
+        restarted.kill();
+        restarted.start();
+        until("it has recovered", () -> votes(restarted));
+        third.kill();
+        fleet.advance();
+    }
+
+    private boolean votes(LocalNode node) throws Exception {
+        return fleet.ownViewOf(node).coordinators().stream()
+                .anyMatch(member -> member.id().equals(node.id())
+                        && List.of("leader", "follower").contains(member.role()));
+    }
+
+    private boolean awaitsOnly(LocalNode node, LocalNode awaited) throws Exception {
+        return fleet.viewOf(node).alarms().stream()
+                .anyMatch(alarm -> alarm.message().equals(Alarms.recovering(List.of(awaited.id()))));
+    }
+
+    private static Path log(LocalNode node) {
+        return node.data().resolve("raft.log");
+    }
+}

@@ -1,0 +1,184 @@
+package tipfleet.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.HdrHistogram.Recorder;
+import org.awaitility.core.ConditionFactory;
+import tipfleet.chain.BlockInfo;
+import tipfleet.control.AdminClient;
+import tipfleet.control.CoordinatorLinks;
+import tipfleet.control.FleetView;
+import tipfleet.control.Seats;
+import tipfleet.fleet.FleetFile;
+import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.LocalFleet;
+import tipfleet.fleet.LocalNode;
+import tipfleet.fleet.Role;
+import tipfleet.net.ApiClient;
+import tipfleet.net.Network;
+import tipfleet.net.Transport;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.ToFeed;
+
+/** Real coordinator processes, with hollow replicas and a hollow feed in this JVM. */
+final class HollowFleet implements AutoCloseable {
+    final LocalFleet local;
+    final Seats seats;
+    final ApiClient api;
+    final AdminClient admin;
+    final List<HollowReplica> replicas = new CopyOnWriteArrayList<>();
+    final Recorder gaps = new Recorder(3);
+
+    private final Network network;
+    private final EventLoopGroup loops;
+    private final CoordinatorLinks feed;
+    private volatile Outbox<FromFeed> leaderLink;
+    private volatile BlockInfo head;
+
+    HollowFleet(Path folder, int coordinators) throws IOException {
+        this(folder, coordinators, 2, LocalNode::start);
+    }
+
+    HollowFleet(Path folder, int coordinators, int threads, Consumer<LocalNode> starter) throws IOException {
+        local = LocalFleet.open(FleetSettings.onFreePorts(folder, 2, coordinators));
+        coordinators().forEach(starter);
+        seats = local.coordinators();
+        network = Network.loopback(local.credentials());
+        api = network.apiClient();
+        admin = new AdminClient(api, coordinators().stream().map(LocalNode::url).toList());
+        loops = Transport.eventLoops("hollow", threads);
+        feed = CoordinatorLinks.ofFeed(network, loops.next(), seats, this::toFeed, link -> {});
+    }
+
+    static void until(String what, Callable<Boolean> condition) {
+        patiently(what).until(condition);
+    }
+
+    private static ConditionFactory patiently(String what) {
+        return await(what)
+                .atMost(Duration.ofSeconds(60))
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(5))
+                .pollInSameThread()
+                .ignoreExceptionsInstanceOf(IOException.class);
+    }
+
+    List<LocalNode> coordinators() {
+        return local.nodes(Role.COORDINATOR);
+    }
+
+    LocalNode leader() throws Exception {
+        return local.node(patiently("a leader")
+                .until(admin::fleet, view -> view.source().equals(view.leader()))
+                .leader());
+    }
+
+    List<LocalNode> followers() throws Exception {
+        LocalNode leader = leader();
+        return coordinators().stream().filter(node -> !node.equals(leader)).toList();
+    }
+
+    FleetView viewOf(LocalNode node) throws Exception {
+        return api.get(node.url().resolve("/v1/fleet"), FleetView.class, Duration.ofSeconds(5));
+    }
+
+    FleetView ownViewOf(LocalNode node) throws Exception {
+        return api.get(node.url().resolve("/v1/fleet?local=true"), FleetView.class, Duration.ofSeconds(5));
+    }
+
+    String metrics(String url) throws IOException {
+        try (InputStream body = URI.create(url + "/metrics").toURL().openStream()) {
+            return new String(body.readAllBytes(), UTF_8);
+        }
+    }
+
+    /** The options that point an operator's command at this fleet. */
+    List<Object> options() {
+        return List.of(
+                "--coordinators",
+                seats,
+                "--credentials",
+                FleetFile.credentials(local.settings().directory()));
+    }
+
+    void awaitAllVoting() {
+        until(
+                "every node votes",
+                () -> admin.fleet().coordinators().stream()
+                        .allMatch(node ->
+                                node.role().equals("leader") || node.role().equals("follower")));
+    }
+
+    void addReplicas(int count) {
+        for (int added = 0; added < count; added++) {
+            addReplica("replica-" + replicas.size());
+        }
+    }
+
+    HollowReplica addReplica(String id) {
+        HollowReplica replica = new HollowReplica(id, network, loops.next(), seats, gaps::recordValue);
+        replicas.add(replica);
+        return replica;
+    }
+
+    /** Offers a child of {@code parent}, or a first block, and offers it again to each new leader. */
+    BlockInfo publishOn(BlockInfo parent) {
+        BlockInfo block = Pretence.childOf(parent);
+        head = block;
+        if (leaderLink != null) {
+            leaderLink.send(new FromFeed.Register(block));
+        }
+        return block;
+    }
+
+    BlockInfo head() {
+        return head;
+    }
+
+    /** Publishes a block, and waits until each replica that is well has answered from it. */
+    void advance() {
+        publishOn(head);
+        awaitHeadServed();
+    }
+
+    void awaitHeadServed() {
+        List<HollowReplica> waiting = new ArrayList<>(replicas);
+        until("the head is served", () -> {
+            waiting.removeIf(replica -> replica.silent || replica.stuck || replica.answer() == head.height());
+            return waiting.isEmpty();
+        });
+    }
+
+    @Override
+    public void close() {
+        replicas.forEach(HollowReplica::close);
+        feed.close();
+        Transport.stop(loops);
+        api.close();
+        coordinators().stream().filter(LocalNode::isAlive).forEach(LocalNode::kill);
+        local.close();
+    }
+
+    private void toFeed(Outbox<FromFeed> link, ToFeed message) {
+        if (message instanceof ToFeed.Leading) {
+            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0")));
+            leaderLink = link;
+            if (head != null) {
+                link.send(new FromFeed.Register(head));
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package tipfleet.coordinator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Sources;
+import tipfleet.control.CoordinatorLinks;
+import tipfleet.control.Seats;
+import tipfleet.net.Network;
+import tipfleet.node.MonotonicClock;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.replica.Confirmation;
+import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.protocol.replica.ReplicaSession;
+import tipfleet.protocol.replica.SessionEffects;
+
+/** A replica's real session over real links, with no store: it holds each block soon after hearing of it. */
+final class HollowReplica implements SessionEffects, AutoCloseable {
+    final String id;
+    volatile ReadPermit permit;
+    volatile Sources sources = Sources.NONE;
+    /** It neither speaks nor listens, and its sockets stay open. */
+    volatile boolean silent;
+
+    volatile boolean stuck;
+
+    private final EventLoop loop;
+    private final ReplicaSession session;
+    private final CoordinatorLinks links;
+    private final LongConsumer gaps;
+    private Future<?> timer;
+    private long timerNanos = Timing.NEVER;
+    private long coveredUntil;
+
+    /** Tells {@code gaps} how long each spell without leave to answer lasted, in nanoseconds. */
+    HollowReplica(String id, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
+        this.id = id;
+        this.loop = loop;
+        this.gaps = gaps;
+        this.session = new ReplicaSession(
+                Pretence.peer(id), ThreadLocalRandom.current().nextLong(), ReadMode.LEASE, 0, this);
+        this.links = CoordinatorLinks.ofReplica(
+                network, loop, seats, (link, message) -> handle(now -> session.receive(link, message, now)));
+        loop.execute(() -> chainChanged(Chain.EMPTY));
+    }
+
+    /** The tip's height if a query would be answered now, and otherwise -1. */
+    long answer() {
+        ReadPermit seen = permit;
+        return seen != null && seen.covers(MonotonicClock.nanos())
+                ? seen.tip().block().height()
+                : -1;
+    }
+
+    void reportTrouble(String trouble) {
+        loop.execute(() -> session.troubleChanged(trouble));
+    }
+
+    @Override
+    public void chainChanged(Chain chain) {
+        if (!stuck) {
+            loop.execute(() -> handle(now -> session.holdingsChanged(Pretence.holdingAll(chain), now)));
+        }
+    }
+
+    @Override
+    public void permitChanged(ReadPermit next) {
+        long now = MonotonicClock.nanos();
+        ReadPermit old = permit;
+        permit = next;
+        if (old != null && old.notBeforeNanos() <= now) {
+            coveredUntil = Math.min(old.untilNanos(), now);
+        }
+        if (next != null && coveredUntil > 0) {
+            long gap = Math.max(now, next.notBeforeNanos()) - coveredUntil;
+            if (gap > 0) {
+                gaps.accept(gap);
+            }
+            coveredUntil = 0;
+        }
+    }
+
+    @Override
+    public void sourcesChanged(Sources changed) {
+        sources = changed;
+    }
+
+    @Override
+    public void standingChanged(ReplicaState state, Confirmation.Refusal refusal) {}
+
+    @Override
+    public void epochReached(long epoch) {}
+
+    @Override
+    public void left() {}
+
+    @Override
+    public void close() {
+        silent = true;
+        links.close();
+    }
+
+    private void handle(LongConsumer event) {
+        if (silent) {
+            return;
+        }
+        event.accept(MonotonicClock.nanos());
+        if (session.nextDeadlineNanos() < timerNanos) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            timerNanos = session.nextDeadlineNanos();
+            timer = loop.schedule(
+                    () -> {
+                        timerNanos = Timing.NEVER;
+                        handle(session::tick);
+                    },
+                    Math.max(0, timerNanos - MonotonicClock.nanos()),
+                    NANOSECONDS);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package tipfleet.coordinator;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+import tipfleet.fleet.LocalNode;
+import tipfleet.protocol.ReplicaState;
+
+/**
+ * Loads three real coordinator processes with hollow replicas, and prints what the steady state and each storm cost.
+ *
+ * <p>Arguments: an empty folder, the number of replicas, the cores of each coordinator ({@code 0-1/2-3/4-5}), and the
+ * signal that ends the leader ({@code kill} or {@code pause}).
+ */
+public final class ScaleBenchmark {
+    private static final Duration BLOCK_INTERVAL = Duration.ofSeconds(2);
+
+    private final HollowFleet fleet;
+
+    private ScaleBenchmark(HollowFleet fleet) {
+        this.fleet = fleet;
+    }
+
+    public static void main(String[] args) throws Exception {
+        List<String> cores = List.of(args[2].split("/"));
+        try (HollowFleet fleet = new HollowFleet(
+                Files.createDirectories(Path.of(args[0])),
+                3,
+                6,
+                node -> node.start(builder -> builder.command()
+                        .addAll(
+                                0,
+                                List.of(
+                                        "taskset",
+                                        "-c",
+                                        cores.get(node.id().charAt(node.id().length() - 1) - '0')))))) {
+            new ScaleBenchmark(fleet).run(Integer.parseInt(args[1]), args[3].equals("pause"));
+        }
+    }
+
+    private void run(int replicas, boolean pause) throws Exception {
+        fleet.addReplicas(2);
+        fleet.advance();
+        Thread.sleep(Duration.ofSeconds(8));
+        timed("join of " + replicas, () -> {
+            fleet.addReplicas(replicas - 2);
+            fleet.awaitHeadServed();
+        });
+        steady("warming", 10);
+        steady("steady", 15);
+
+        LocalNode leader = fleet.leader();
+        timed("leader " + (pause ? "paused" : "killed") + ", 3 s with no block", () -> {
+            if (pause) {
+                leader.pause();
+            } else {
+                leader.kill();
+            }
+            Thread.sleep(Duration.ofSeconds(3));
+            fleet.awaitHeadServed();
+        });
+        steady("new leader", 5);
+
+        timed("a third silent, until the next tip", () -> {
+            fleet.replicas.subList(0, replicas / 3).forEach(replica -> replica.silent = true);
+            fleet.advance();
+        });
+    }
+
+    private void steady(String name, int blocks) throws Exception {
+        ProcessHandle leader = ProcessHandle.of(fleet.leader().pid()).orElseThrow();
+        Duration cpuBefore = leader.info().totalCpuDuration().orElseThrow();
+        fleet.gaps.reset();
+        long[] lagMillis = new long[blocks];
+        long start = System.nanoTime();
+        for (int block = 0; block < blocks; block++) {
+            long published = System.nanoTime();
+            fleet.advance();
+            lagMillis[block] = (System.nanoTime() - published) / 1_000_000;
+            Thread.sleep(BLOCK_INTERVAL.minusMillis(lagMillis[block]));
+        }
+        double cores =
+                leader.info().totalCpuDuration().orElseThrow().minus(cpuBefore).toNanos()
+                        / (double) (System.nanoTime() - start);
+        Arrays.sort(lagMillis);
+        System.out.printf(
+                "%s: leader %.3f cores; registered to served by all: median %d ms, worst %d ms; %s%n",
+                name, cores, lagMillis[blocks / 2], lagMillis[blocks - 1], aftermath());
+    }
+
+    private interface Step {
+        void run() throws Exception;
+    }
+
+    private void timed(String name, Step step) throws Exception {
+        fleet.gaps.reset();
+        long start = System.nanoTime();
+        step.run();
+        System.out.printf("%s: %d ms; %s%n", name, (System.nanoTime() - start) / 1_000_000, aftermath());
+    }
+
+    private String aftermath() throws Exception {
+        Histogram gaps = fleet.gaps.getIntervalHistogram();
+        var view = fleet.admin.fleet();
+        return "%d gaps in leases, median %.1f ms, p99 %.1f ms, longest %.1f ms; %d serving, term %d"
+                .formatted(
+                        gaps.getTotalCount(),
+                        gaps.getValueAtPercentile(50) / 1e6,
+                        gaps.getValueAtPercentile(99) / 1e6,
+                        gaps.getMaxValue() / 1e6,
+                        view.count(ReplicaState.SERVING),
+                        view.coordinators().stream()
+                                .mapToInt(node -> node.term())
+                                .max()
+                                .orElseThrow());
+    }
+}
