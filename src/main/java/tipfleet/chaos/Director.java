@@ -86,7 +86,9 @@ final class Director {
             log.began(FaultKind.PAUSE, List.of(Step.LEDGER));
             return;
         }
-        List<LocalNode> nodes = targets.take(step.targets(), cue.random());
+        // A clock may jump whatever else befalls its node.
+        Targets pool = step.kind() == FaultKind.CLOCK_STEP ? new Targets(testbed) : targets;
+        List<LocalNode> nodes = pool.take(step.targets(), cue.random());
         if (nodes.isEmpty()) {
             LOG.info("skipped '{}': no such node is free of faults now", step);
         } else {

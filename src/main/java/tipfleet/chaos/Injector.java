@@ -43,6 +43,12 @@ final class Injector {
     }
 
     void inject(Step step, List<LocalNode> nodes, RandomGenerator random) throws IOException, InterruptedException {
+        if (step.kind() == FaultKind.CLOCK_STEP) {
+            stepClocks(nodes, step.amount());
+            Thread.sleep(step.lasts());
+            stepClocks(nodes, Duration.ZERO);
+            return;
+        }
         supervisor.handOver(nodes);
         if (step.kind() == FaultKind.OLD_DISK) {
             keepCopies(nodes);
@@ -65,6 +71,12 @@ final class Injector {
         }
     }
 
+    private void stepClocks(List<LocalNode> nodes, Duration offset) throws IOException, InterruptedException {
+        LOG.info("clock-step {} to {} s off", nodes, offset.toSeconds());
+        Tasks.together(nodes, node -> testbed.setClock(node, offset));
+        log.began(FaultKind.CLOCK_STEP, ids(nodes));
+    }
+
     /** Returns once the fault has taken effect, so that the time logged for it is never too early. */
     private Undo begin(Step step, List<LocalNode> nodes) throws IOException, InterruptedException {
         return switch (step.kind()) {
@@ -80,17 +92,12 @@ final class Injector {
             case PARTITION, MUTE, DEAF -> firewall.separate(nodes, step.kind());
             case DELAY -> Objects.requireNonNull(delayLine).delay(nodes, step.amount());
             case STALL -> each(nodes, node -> testbed.stallImports(node, step.lasts()), _ -> {});
-            case CLOCK_STEP ->
-                each(
-                        nodes,
-                        node -> testbed.setClock(node, step.amount()),
-                        node -> testbed.setClock(node, Duration.ZERO));
             case FULL_DISK -> {
                 List<Undo> undos = Collections.synchronizedList(new ArrayList<>());
                 Tasks.together(nodes, node -> undos.add(testbed.volumes().fill(node.data())));
                 yield () -> Tasks.together(undos, Undo::run);
             }
-            case CRASH, ISOLATE -> throw new IllegalArgumentException("no schedule has " + step.kind());
+            case CLOCK_STEP, CRASH, ISOLATE -> throw new IllegalArgumentException(step.kind() + " is not made here");
         };
     }
 

@@ -89,6 +89,9 @@ final class ServiceCheck {
             if (fault.kind() == FaultKind.CRASH) {
                 violations.add("%s ended by itself at %s", fault.nodes(), Times.moment(fault.startMicros()));
             }
+            if (fault.kind() == FaultKind.CLOCK_STEP) {
+                continue;
+            }
             for (String replica : fault.nodes(NodeRole.REPLICA)) {
                 long back = Math.min(Conditions.backAt(run, fault, replica), nextFaultOrEnd(run, fault, replica));
                 Period away = new Period(fault.endMicros(replica), back);

@@ -122,7 +122,11 @@ public final class FaultLogParser {
                 throw new IllegalArgumentException("no 'node' line gives the URL or host of " + node);
             }
         }
-        faults.add(new Fault(kind, nodes.stream().distinct().toList(), micros, new HashMap<>(), new HashMap<>()));
+        Map<String, Long> healed = new HashMap<>();
+        if (kind == FaultKind.CLOCK_STEP) {
+            nodes.forEach(node -> healed.put(node, micros));
+        }
+        faults.add(new Fault(kind, nodes.stream().distinct().toList(), micros, healed, new HashMap<>()));
     }
 
     private void heal(String node, long micros) {

@@ -1,9 +1,12 @@
 package tipfleet.promises;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.promises.HandLedger.address;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ContractIT {
     private static final int FORK_WINDOW = 16;
+    private static final int AHEAD_OF_TIP = 64;
 
     private final HandLedger ledger = new HandLedger();
     private UpFleet fleet;
@@ -114,6 +118,51 @@ class ContractIT {
         assertConflict(changed(oldest, json -> json.put("time", 1)), "conflicting_block");
         fleet.publish(oldest);
         assertThat(query("/v1/tip").at("/data/hash")).isEqualTo(tip.hash());
+    }
+
+    @Test
+    void aRequestOverTheSizeLimitIsRefusedBeforeItsBodyIsSent() throws IOException {
+        URI feed = fleet.url(fleet.feed());
+        String authorization = fleet.authorized(fleet.feed(), "/")
+                .build()
+                .headers()
+                .firstValue("Authorization")
+                .orElseThrow();
+        try (Socket socket = new Socket(feed.getHost(), feed.getPort())) {
+            socket.setSoTimeout((int) Http.PATIENCE.toMillis());
+            socket.getOutputStream()
+                    .write(("POST /v1/blocks HTTP/1.1\r\nHost: feed\r\nAuthorization: " + authorization
+                                    + "\r\nContent-Type: application/json\r\nContent-Length: 300000000\r\n\r\n")
+                            .getBytes(US_ASCII));
+
+            assertThat(new String(socket.getInputStream().readNBytes(12), US_ASCII))
+                    .isEqualTo("HTTP/1.1 413");
+        }
+    }
+
+    @Test
+    void whileTheTipIsHeldTheFeedPushesBackYetTakesAForkAndTheFleetCatchesUp() throws Exception {
+        Block held = tip;
+        Block head = tip;
+        Block fork;
+        // With one of two replicas paused, no new block gets its two durable copies.
+        fleet.signal("STOP", "replica-1");
+        try {
+            for (int i = 0; i < AHEAD_OF_TIP; i++) {
+                head = ledger.after(head);
+                fleet.publish(head);
+            }
+            assertThat(fleet.post("", ledger.after(head).toString()).status()).isEqualTo(429);
+            fork = ledger.after(head.ancestor(6));
+            fleet.publish(fork);
+            assertThat(query("/v1/tip").at("/data/hash")).isEqualTo(held.hash());
+        } finally {
+            fleet.signal("CONT", "replica-1");
+        }
+        grow(fork, 1);
+
+        assertThat(fleet.query("replica-1", "/v1/blocks/" + fork.hash()).status())
+                .isEqualTo(200);
     }
 
     @Test
