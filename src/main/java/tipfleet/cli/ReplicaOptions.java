@@ -13,7 +13,7 @@ import tipfleet.store.StoreSettings;
 
 /** The options of a replica, beyond those of every node. */
 final class ReplicaOptions {
-    static final ReadMode DEFAULT_TIP_READ = ReadMode.CONFIRM;
+    static final ReadMode DEFAULT_TIP_READ = ReadMode.LEASE;
     static final String TIP_READ = "How a replica learns that its tip is the present one: lease, which answers at once,"
             + " or confirm, which asks the coordinator and suits hosts whose clocks can freeze.";
 
