@@ -1,7 +1,6 @@
 package tipfleet.blockjson;
 
 import java.io.ByteArrayInputStream;
-import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,10 +10,8 @@ import tipfleet.ledger.Account;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Transaction;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -27,13 +24,15 @@ public final class BlockJson {
     static final int MAX_DEPTH = 32;
     static final int MAX_MEMBERS = 1024;
     static final int MAX_NAME_LENGTH = 256;
-    static final int MAX_STRING_LENGTH = 64 << 20;
+
+    /** No block file takes a larger {@code data} or {@code ethereum} member, so reading stops before it fills the heap. */
+    static final int MAX_MEMBER_BYTES = 16 << 20;
 
     static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_DEPTH)
                     .maxNameLength(MAX_NAME_LENGTH)
-                    .maxStringLength(MAX_STRING_LENGTH)
+                    .maxStringLength("0x".length() + 2 * MAX_MEMBER_BYTES)
                     .build())
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
@@ -48,7 +47,21 @@ public final class BlockJson {
      * @throws MalformedBlockException if the text is at fault; any other exception is the stream's own
      */
     public static Block read(InputStream in) throws IOException {
-        return parse(in, json -> new BlockReader(json).block());
+        return only(in, BlockReader::read);
+    }
+
+    /** Takes blocks as they are read. */
+    public interface BlockConsumer {
+        void accept(Block block) throws IOException, InterruptedException;
+    }
+
+    /** Reads any number of blocks that follow each other, such as one to a line, holding one at a time. */
+    public static void readEach(InputStream in, BlockConsumer consumer) throws IOException, InterruptedException {
+        try (JsonValues values = new JsonValues(in)) {
+            for (Block block = values.next(BlockReader::read); block != null; block = values.next(BlockReader::read)) {
+                consumer.accept(block);
+            }
+        }
     }
 
     /**
@@ -59,35 +72,22 @@ public final class BlockJson {
      */
     public static Bytes canonical(byte[] jsonObject) {
         try {
-            return parse(new ByteArrayInputStream(jsonObject), CanonicalJson::object);
+            return only(new ByteArrayInputStream(jsonObject), CanonicalJson::object);
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
     }
 
-    private static <T> T parse(InputStream in, Function<JsonParser, T> reader) throws IOException {
-        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), in)) {
-            try {
-                json.nextToken();
-                T value = reader.apply(json);
-                if (json.nextToken() != null) {
-                    throw new MalformedBlockException(FieldPath.ROOT, "more text follows the closing brace");
-                }
-                return value;
-            } catch (BlockReader.BadField e) {
-                throw new MalformedBlockException(FieldPath.of(json, e.member), e.problem);
-            } catch (IllegalArgumentException e) {
-                throw new MalformedBlockException(FieldPath.of(json), String.valueOf(e.getMessage()));
-            } catch (JacksonIOException e) {
-                throw e;
-            } catch (JacksonException e) {
-                throw new MalformedBlockException(FieldPath.of(json), FieldPath.syntaxError(json, e));
+    private static <T> T only(InputStream in, Function<JsonParser, T> reader) throws IOException {
+        try (JsonValues values = new JsonValues(in)) {
+            T value = values.next(reader);
+            if (value == null) {
+                throw new MalformedBlockException(FieldPath.ROOT, "expected a JSON object");
             }
-        } catch (JacksonIOException e) {
-            if (e.getCause() instanceof CharConversionException) {
-                throw new MalformedBlockException(FieldPath.ROOT, "expected JSON in UTF-8");
-            }
-            throw e.getCause();
+            values.next(_ -> {
+                throw new IllegalArgumentException("more text follows the closing brace");
+            });
+            return value;
         }
     }
 

@@ -36,11 +36,15 @@ final class BlockReader {
 
     private final JsonParser json;
 
-    BlockReader(JsonParser json) {
+    private BlockReader(JsonParser json) {
         this.json = json;
     }
 
-    Block block() {
+    static Block read(JsonParser json) {
+        return new BlockReader(json).block();
+    }
+
+    private Block block() {
         Long height = null;
         Hash hash = null;
         Hash parent = null;

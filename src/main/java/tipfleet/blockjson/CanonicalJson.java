@@ -33,6 +33,9 @@ final class CanonicalJson {
             case VALUE_STRING -> writeString(json.getString(), out);
             default -> out.writeBytes(json.getString().getBytes(UTF_8));
         }
+        if (out.size() > BlockJson.MAX_MEMBER_BYTES) {
+            throw new IllegalArgumentException("the ethereum member is over " + BlockJson.MAX_MEMBER_BYTES + " bytes");
+        }
     }
 
     private static void writeObject(JsonParser json, ByteArrayOutputStream out) {

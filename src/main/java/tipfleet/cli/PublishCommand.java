@@ -1,6 +1,8 @@
 package tipfleet.cli;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,11 +13,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tipfleet.blockjson.BlockJson;
+import tipfleet.blockjson.MalformedBlockException;
+import tipfleet.ledger.Block;
 import tipfleet.net.ApiClient;
 import tipfleet.publish.FeedClient;
 import tipfleet.publish.Receipt;
 
-@Command(name = "publish", description = "Post one block, written as JSON, to the feed.")
+@Command(name = "publish", description = "Post blocks, written as JSON, to the feed.")
 final class PublishCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -23,26 +28,49 @@ final class PublishCommand implements Callable<Integer> {
     @Mixin
     private FeedOptions feed;
 
-    @Parameters(paramLabel = "FILE", description = "The block, or - for standard input.")
+    @Parameters(paramLabel = "FILE", description = "One block or several, parents first; or - for standard input.")
     private Path file;
 
-    @Option(names = "--wait", description = "Return only when the block is the tip; fail if a fork abandons it first.")
+    @Option(
+            names = "--wait",
+            description = "Return only when the last block is the tip; fail if a fork abandons it first.")
     private boolean awaitTip;
 
     @Option(
             names = "--patience",
-            defaultValue = "15s",
+            defaultValue = "30s",
             description = "How long to retry while the feed is away or busy. Default: ${DEFAULT-VALUE}.")
     private Duration patience;
 
+    private int published;
+    private byte[] lastJson = new byte[0];
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (ApiClient api = new ApiClient(feed.credentials())) {
+        try (ApiClient api = new ApiClient(feed.credentials());
+                InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
             FeedClient client = new FeedClient(api, feed.url(), patience);
-            byte[] json = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
-            Receipt receipt = client.publishJson(json, awaitTip);
-            spec.commandLine().getOut().println(receipt.status() + " " + receipt.height() + ":" + receipt.hash());
-            return receipt.status() == Receipt.Status.ABANDONED ? 1 : 0;
+            BlockJson.readEach(in, block -> publish(client, block));
+            if (published == 0) {
+                throw new IOException("the input has no block");
+            }
+            return awaitTip && print(client.publishJson(lastJson, true)) != Receipt.Status.TIP ? 1 : 0;
+        } catch (MalformedBlockException e) {
+            throw new IOException("block " + (published + 1) + " of the input is malformed: " + e.getMessage(), e);
         }
+    }
+
+    /** Posts JSON, since the binary form has a lower size limit. */
+    private void publish(FeedClient client, Block block) throws IOException, InterruptedException {
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        BlockJson.write(block, json);
+        lastJson = json.toByteArray();
+        print(client.publishJson(lastJson, false));
+        published++;
+    }
+
+    private Receipt.Status print(Receipt receipt) {
+        spec.commandLine().getOut().println(receipt.status() + " " + receipt.height() + ":" + receipt.hash());
+        return receipt.status();
     }
 }

@@ -8,6 +8,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,17 @@ class BlockJsonTest {
         assertThatThrownBy(() -> read(SAMPLE.replace("\"time\"", wide + "\"time\"")))
                 .hasMessageContaining("at most 1024 members");
         assertThatThrownBy(() -> read("")).hasMessage("block: expected a JSON object");
+    }
+
+    @Test
+    void blocksThatFollowEachOtherAreHandedOverUpToTheFirstBadOne() {
+        byte[] text = (SAMPLE + SAMPLE.replace(": 8", ": 9") + "{}").getBytes(UTF_8);
+        List<Long> heights = new ArrayList<>();
+
+        assertThatThrownBy(
+                        () -> BlockJson.readEach(new ByteArrayInputStream(text), block -> heights.add(block.height())))
+                .hasMessage("height: missing");
+        assertThat(heights).containsExactly(8L, 9L);
     }
 
     @Test
