@@ -3,6 +3,7 @@ package tipfleet.blockjson;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -45,6 +46,6 @@ final class JsonValues implements AutoCloseable {
     private static IOException unwrap(JacksonIOException wrapper) {
         return wrapper.getCause() instanceof CharConversionException
                 ? new MalformedBlockException(FieldPath.ROOT, "expected JSON in UTF-8")
-                : wrapper.getCause();
+                : Objects.requireNonNull(wrapper.getCause());
     }
 }

@@ -21,8 +21,7 @@ final class FeedCommand implements Callable<Integer> {
             defaultValue = "256MB",
             paramLabel = "SIZE",
             converter = SizeConverter.class,
-            description =
-                    "The largest JSON block to take; a binary one may be a third of it. Default: ${DEFAULT-VALUE}.")
+            description = "The largest JSON block to take; a binary one may be a third of it.")
     private long maxRequestBytes;
 
     @Override

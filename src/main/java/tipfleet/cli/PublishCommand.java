@@ -39,7 +39,7 @@ final class PublishCommand implements Callable<Integer> {
     @Option(
             names = "--patience",
             defaultValue = "30s",
-            description = "How long to retry while the feed is away or busy. Default: ${DEFAULT-VALUE}.")
+            description = "How long to retry while the feed is away or busy.")
     private Duration patience;
 
     private int published;

@@ -52,7 +52,7 @@ final class Registrar {
     /** The chain, while it comes from the node that is believed to lead. */
     private volatile @Nullable Chain current;
 
-    private volatile long tipHeardNanos = System.nanoTime();
+    private volatile long tipStartsNanos = System.nanoTime();
     private volatile List<Peer> replicas = List.of();
 
     Registrar(Peer self) {
@@ -80,7 +80,7 @@ final class Registrar {
 
     /** A tip is committed ahead of its handover, and until then replicas still answer from the one before. */
     void awaitHandover() throws InterruptedException {
-        TimeUnit.NANOSECONDS.sleep(tipHeardNanos + Timing.atMost(Timing.MAX_HANDOVER_LEAD) - System.nanoTime());
+        TimeUnit.NANOSECONDS.sleep(tipStartsNanos - System.nanoTime());
     }
 
     /** Returns the committed verdict. If this throws, the block may or may not be registered. */
@@ -141,7 +141,7 @@ final class Registrar {
                     follow(link);
                 }
             }
-            case ToFeed.ChainChanged changed -> apply(changed.term(), changed.update());
+            case ToFeed.ChainChanged changed -> apply(changed);
             case ToFeed.Judged judged ->
                 pending.stream()
                         .filter(registration ->
@@ -152,12 +152,14 @@ final class Registrar {
     }
 
     /** A node that led in an earlier term may not know that it is deposed, and its chain may be old. */
-    private void apply(long term, ChainUpdate update) {
-        if (term >= chainTerm || update.toVersion() >= chain.version()) {
-            chainTerm = Math.max(chainTerm, term);
+    private void apply(ToFeed.ChainChanged changed) {
+        ChainUpdate update = changed.update();
+        if (changed.term() >= chainTerm || update.toVersion() >= chain.version()) {
+            chainTerm = Math.max(chainTerm, changed.term());
             Chain updated = update.applyTo(latest());
-            if (updated.epoch() != latest().epoch()) {
-                tipHeardNanos = System.nanoTime();
+            long startsNanos = System.nanoTime() + Timing.atMost(changed.tipStartsInNanos());
+            if (startsNanos - tipStartsNanos > 0) {
+                tipStartsNanos = startsNanos;
             }
             chain = updated;
             current = updated.version() >= update.toVersion() ? updated : null;

@@ -31,6 +31,7 @@ import tipfleet.protocol.message.ToFeed;
 final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoCloseable {
     static final int FORK_WINDOW = 2;
     static final int MAX_AHEAD = 4;
+    static final long HANDOVER_NANOS = 200_000_000;
 
     final Seats seats;
     volatile boolean replicaKnowsHistory = true;
@@ -85,7 +86,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         switch (message) {
             case FromFeed.Subscribe _ -> {
                 send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
-                send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain)));
+                send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), 0));
             }
             case FromFeed.Register(BlockInfo block) -> {
                 Verdict verdict = chain.judge(block, MAX_AHEAD);
@@ -119,7 +120,10 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     }
 
     private void apply(ChainEvent event) {
-        send(new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of(event))));
+        send(new ToFeed.ChainChanged(
+                term,
+                new ChainUpdate.Events(chain.version(), List.of(event)),
+                event instanceof ChainEvent.TipMoved ? HANDOVER_NANOS : 0));
         chain = chain.apply(event);
     }
 

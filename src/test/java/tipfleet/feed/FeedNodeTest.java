@@ -35,7 +35,6 @@ import tipfleet.net.ApiClient;
 import tipfleet.net.Credentials;
 import tipfleet.net.Network;
 import tipfleet.net.Ports;
-import tipfleet.protocol.Timing;
 import tipfleet.publish.FeedClient;
 import tipfleet.publish.Receipt;
 import tipfleet.publish.RefusedException;
@@ -151,7 +150,7 @@ class FeedNodeTest {
         coordinator.moveTip(winner.hash());
 
         assertThat(ancestor.get().status()).isEqualTo(Receipt.Status.TIP);
-        assertThat(System.nanoTime() - committedNanos).isGreaterThan(Timing.MAX_HANDOVER_LEAD);
+        assertThat(System.nanoTime() - committedNanos).isGreaterThan(FakeCoordinator.HANDOVER_NANOS);
         assertThat(abandoned.get().status()).isEqualTo(Receipt.Status.ABANDONED);
     }
 
