@@ -56,19 +56,31 @@ final class Requests {
         return begun.isEmpty() ? Long.MAX_VALUE : begun.getFirst().dueMicros;
     }
 
+    /**
+     * Oldest first, until the queue is half a deadline long, and then newest first. Otherwise an overload would have
+     * every request sent just before its deadline, and a fleet that answers at its full rate would seem to answer none.
+     */
     private void dispatch() {
-        for (Request request = waiting.peek(); request != null; request = waiting.peek()) {
-            if (!request.ended) {
-                Target target = balancer.choose();
-                if (target == null) {
-                    return;
-                }
-                if (request.attempts++ > 0) {
-                    tallies.at(request.dueMicros).add(Count.RETRIES, 1);
-                }
-                exchanges.send(new Try(request, target));
+        for (Request oldest = waiting.peek(); oldest != null; oldest = waiting.peek()) {
+            if (oldest.ended) {
+                waiting.remove();
+                continue;
             }
-            waiting.remove();
+            Target target = balancer.choose();
+            if (target == null) {
+                return;
+            }
+            boolean overloaded = waiting.getLast().dueMicros - oldest.dueMicros > patienceMicros / 2;
+            send(overloaded ? waiting.removeLast() : waiting.removeFirst(), target);
+        }
+    }
+
+    private void send(Request request, Target target) {
+        if (!request.ended) {
+            if (request.attempts++ > 0) {
+                tallies.at(request.dueMicros).add(Count.RETRIES, 1);
+            }
+            exchanges.send(new Try(request, target));
         }
     }
 

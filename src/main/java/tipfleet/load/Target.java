@@ -14,7 +14,7 @@ import tipfleet.node.SetupException;
 /** One replica as one client thread sees it, with that thread's connections to it. */
 final class Target {
     /** Beyond this, requests wait in the client, as they would in a balancer. Their wait counts all the same. */
-    private static final int MAX_CONNECTIONS = 64;
+    private static final int MAX_CONNECTIONS = 256;
 
     private static final int HTTP_PORT = 80;
 
