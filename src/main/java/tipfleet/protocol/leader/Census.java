@@ -60,6 +60,10 @@ final class Census {
         return Math.min(heldByHalf(), serving.heldBy(fleet.size() - few()));
     }
 
+    long shortGraceNanos() {
+        return policy.shortShare() * fleet.size() < 1 ? policy.doubleGraceNanos() : policy.shortGraceNanos();
+    }
+
     /** How many more may be benched after the short grace. */
     int roomOnBench() {
         return few() - (fleet.size() - serving.size());

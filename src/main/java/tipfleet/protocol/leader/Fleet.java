@@ -27,7 +27,6 @@ final class Fleet {
     /** Looking for silent replicas visits them all, so it is not done more often than this. */
     private static final long SWEEP_SPACING = 20 * Timing.MILLISECOND;
 
-    private final Policy policy;
     private final Replay log;
     private final RosterLog rosterLog;
     private final Effects effects;
@@ -37,7 +36,7 @@ final class Fleet {
     private long benchings;
 
     Fleet(long electedAt, Policy policy, Replay log, RosterLog rosterLog, Effects effects) {
-        this.policy = policy;
+
         this.log = log;
         this.rosterLog = rosterLog;
         this.effects = effects;
@@ -81,7 +80,7 @@ final class Fleet {
     void place(Member member, long now) {
         census.recount(member, log.chain().lastFork());
         if (member.state == BENCHED) {
-            member.probation.observe(member.holdsTip(log.tipOrder()), policy.shortGraceNanos(), now);
+            member.probation.observe(member.holdsTip(log.tipOrder()), census.shortGraceNanos(), now);
         }
         ReplicaState state = rightfulState(member, now);
         if (member.state == BENCHED && state == SERVING) {

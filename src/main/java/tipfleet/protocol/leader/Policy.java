@@ -14,8 +14,8 @@ import static tipfleet.protocol.Timing.MILLISECOND;
  */
 public record Policy(
         int minCopies, int forkWindow, int maxAhead, long shortGraceNanos, double shortShare, long longGraceNanos) {
-    /** The long grace, an election, a new leader's short grace and a handover fit in 3 s: 1.6 + 0.5 + 0.35 + 0.25. */
-    public static final Policy DEFAULT = new Policy(2, 16, 64, 350 * MILLISECOND, 0.02, 1_600 * MILLISECOND);
+    /** The long grace, an election, a new leader's grace and a handover fit in 3 s: 1.6 + 0.5 + 0.4 + 0.25. */
+    public static final Policy DEFAULT = new Policy(2, 16, 64, 200 * MILLISECOND, 0.05, 1_600 * MILLISECOND);
 
     private static final int MAX_WINDOW = 256;
 
@@ -31,6 +31,14 @@ public record Policy(
     public static Policy of(int minCopies, int forkWindow, int maxAhead) {
         return new Policy(
                 minCopies, forkWindow, maxAhead, DEFAULT.shortGraceNanos, DEFAULT.shortShare, DEFAULT.longGraceNanos);
+    }
+
+    /**
+     * The short grace where more is at stake: in a fleet so small that one replica is more than the share, and for the
+     * blocks that a new leader inherits.
+     */
+    long doubleGraceNanos() {
+        return Math.min(2 * shortGraceNanos, longGraceNanos);
     }
 
     private static void require(boolean condition, String message) {

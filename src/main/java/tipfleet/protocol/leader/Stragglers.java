@@ -49,12 +49,12 @@ final class Stragglers {
         longTimers.removeIf(due -> due.order() <= log.tipOrder());
         long nearlyAll = census.heldByAllButFew();
         if (nearlyAll > possible) {
-            start(shortTimers, nearlyAll, now + policy.shortGraceNanos());
+            start(shortTimers, nearlyAll, now + census.shortGraceNanos());
         }
         // The last leader may have all but used up the long grace on a block of its time.
         long inherited = Math.min(pace, inheritedHead);
         if (inherited > possible) {
-            start(longTimers, inherited, now + policy.shortGraceNanos());
+            start(longTimers, inherited, now + policy.doubleGraceNanos());
         }
         start(longTimers, pace, now + policy.longGraceNanos());
 
