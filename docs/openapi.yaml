@@ -1,0 +1,643 @@
+openapi: 3.1.0
+info:
+  title: tipfleet
+  version: '1'
+  description: >-
+    The whole HTTP interface. Queries go to any replica, or to a balancer in front of them. Blocks go to the feed, and
+    administration to any coordinator node. Hex is read in either case and written in lower case. Every GET on a
+    replica also takes HEAD and OPTIONS. docs/api.md explains the guarantees.
+servers:
+  - {url: 'http://127.0.0.1:8080', description: A replica or a balancer}
+tags:
+  - {name: queries, description: On any replica. Open to all origins.}
+  - {name: monitoring, description: On every node.}
+  - {name: feed, description: On the feed.}
+  - {name: administration, description: On any coordinator node.}
+security: []
+
+paths:
+  /v1/tip:
+    get:
+      operationId: getTip
+      tags: [queries]
+      summary: The tip's header
+      parameters: [$ref: '#/components/parameters/IfNoneMatch']
+      responses:
+        '200': {$ref: '#/components/responses/Header'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/blocks/{block}:
+    get:
+      operationId: getBlock
+      tags: [queries]
+      summary: The header of a block on the tip's chain
+      parameters:
+        - $ref: '#/components/parameters/Block'
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Header'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/blocks/{block}/transactions:
+    get:
+      operationId: listBlockTransactions
+      tags: [queries]
+      summary: A page of a block's transactions, in block order
+      parameters:
+        - $ref: '#/components/parameters/Block'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Page'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/transactions/{hash}:
+    get:
+      operationId: getTransaction
+      tags: [queries]
+      summary: A transaction on the tip's chain, and its place
+      parameters:
+        - {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/AnyCaseHash'}}
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Transaction'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/accounts:
+    get:
+      operationId: listAccounts
+      tags: [queries]
+      summary: Several accounts at one tip, in the order asked
+      parameters:
+        - name: address
+          in: query
+          required: true
+          explode: true
+          schema: {type: array, minItems: 1, maxItems: 100, items: {$ref: '#/components/schemas/AnyCaseAddress'}}
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Accounts'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/accounts/{address}:
+    get:
+      operationId: getAccount
+      tags: [queries]
+      summary: An account's balance and nonce; "0" and 0 if it is unknown
+      parameters:
+        - $ref: '#/components/parameters/Address'
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Account'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/accounts/{address}/transactions:
+    get:
+      operationId: listAccountTransactions
+      tags: [queries]
+      summary: A page of the transactions that an account sent or received, newest first
+      parameters:
+        - $ref: '#/components/parameters/Address'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Page'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/stream:
+    get:
+      operationId: streamTips
+      tags: [queries]
+      summary: Server-sent events of tips and forks
+      description: >-
+        The data of a `tip` event is a HeaderAnswer, of a `fork` event a ForkAnswer, and of the closing `unavailable`
+        event a Refusal.
+      parameters:
+        - {name: Last-Event-ID, in: header, schema: {$ref: '#/components/schemas/BlockText'}}
+      responses:
+        '200':
+          description: The stream, which begins with the present tip.
+          headers:
+            Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+            Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+          content: {text/event-stream: {schema: {type: string}}}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /rpc:
+    post:
+      operationId: callEthereum
+      tags: [queries]
+      summary: Ethereum JSON-RPC; a whole batch is answered from one tip
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: '#/components/schemas/RpcCall'
+                - {type: array, minItems: 1, items: {$ref: '#/components/schemas/RpcCall'}}
+      responses:
+        '200':
+          description: Results and errors. The block headers are left out when no call was well-formed.
+          headers:
+            Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
+            Ledger-Epoch: {schema: {type: integer}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/RpcReplies'}}}
+        '204': {description: The request held only notifications.}
+        '413': {$ref: '#/components/responses/Rejected'}
+        '429':
+          description: A retryable refusal, as error -32005 for each call that has an id. It has no Retry-After.
+          content: {application/json: {schema: {$ref: '#/components/schemas/RpcReplies'}}}
+
+  /health/live:
+    get:
+      operationId: getLiveness
+      tags: [monitoring]
+      summary: Whether the process answers at all
+      responses:
+        '200': {$ref: '#/components/responses/Healthy'}
+
+  /health/ready:
+    get:
+      operationId: getReadiness
+      tags: [monitoring]
+      summary: Whether a query would be answered now
+      responses:
+        '200': {$ref: '#/components/responses/Healthy'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [monitoring]
+      summary: The node's metrics
+      responses:
+        '200':
+          description: Prometheus text.
+          content: {text/plain: {schema: {type: string}}}
+
+  /v1/blocks:
+    post:
+      operationId: publishBlock
+      tags: [feed]
+      security: [token: []]
+      summary: Publishes a block, which becomes the ledger's head if it is new
+      parameters:
+        - name: wait
+          in: query
+          description: Answer only when the block or a successor is the tip.
+          schema: {enum: [tip]}
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/PublishedBlock'}}
+          application/vnd.tipfleet.block: {}
+      responses:
+        '202':
+          description: Stored at the feed and registered. Posting a known block again is also 202.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [height, hash, status]
+                properties:
+                  height: {$ref: '#/components/schemas/Count'}
+                  hash: {$ref: '#/components/schemas/Hash'}
+                  status: {enum: [accepted, tip, abandoned]}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '409':
+          $ref: '#/components/responses/Rejected'
+          description: The code is unknown_parent, conflicting_block or fork_too_deep.
+        '413': {$ref: '#/components/responses/Rejected'}
+        '429': {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/ledger:
+    get:
+      operationId: getLedger
+      tags: [feed]
+      security: [token: []]
+      summary: What a publisher needs to carry on where the fleet is
+      responses:
+        '200':
+          description: The ledger as the feed knows it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [head, tip, finalHeight, blocks, missing]
+                properties:
+                  head: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
+                  tip: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
+                  finalHeight: {type: integer, description: No fork replaces a block at or below it.}
+                  blocks:
+                    description: The newest final block and every block that is not settled, oldest first.
+                    type: array
+                    items: {$ref: '#/components/schemas/Header'}
+                  missing:
+                    description: Blocks whose bytes the feed has lost. Post them again.
+                    type: array
+                    items: {$ref: '#/components/schemas/Hash'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/fleet:
+    get:
+      operationId: getFleet
+      tags: [administration]
+      security: [token: []]
+      summary: The leader, the tip and each replica's state
+      responses:
+        '200':
+          description: A follower's view may be slightly old.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Fleet'}}}
+        '401': {$ref: '#/components/responses/Rejected'}
+
+  /v1/drain:
+    post:
+      operationId: drainReplica
+      tags: [administration]
+      security: [token: []]
+      summary: Keeps a replica from serving, or lets it serve again
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Drain'}}}
+      responses:
+        '200':
+          description: The change is committed.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Drain'}}}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/members/replace:
+    post:
+      operationId: replaceCoordinator
+      tags: [administration]
+      security: [token: []]
+      summary: Moves a coordinator's seat to another address; `tipfleet members` calls it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seat, address]
+              properties:
+                seat: {type: string}
+                address: {type: string, description: 'HOST:PORT'}
+      responses:
+        '200':
+          description: The move that this node recorded.
+          content: {application/json: {schema: {type: object, required: [seat, generation, endpoint]}}}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Rejected'}
+
+  /v1/members/write-off:
+    post:
+      operationId: writeOffCoordinator
+      tags: [administration]
+      security: [token: []]
+      summary: Tells a starting coordinator node that a peer's log is gone for good; `tipfleet members` calls it
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Seat'}}}
+      responses:
+        '200':
+          description: This node no longer waits for that peer.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Seat'}}}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Rejected'}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The cluster's secret; `token` in a local fleet's fleet.json.}
+
+  parameters:
+    Block:
+      name: block
+      in: path
+      required: true
+      description: A decimal height, or a hash.
+      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64})$'}
+    Address: {name: address, in: path, required: true, schema: {$ref: '#/components/schemas/AnyCaseAddress'}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 25}}
+    Cursor:
+      name: cursor
+      in: query
+      description: The `next` of the page before, from any replica.
+      schema: {type: string}
+    IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}}
+
+  headers:
+    LedgerBlock: {required: true, description: The tip that answered., schema: {$ref: '#/components/schemas/BlockText'}}
+    LedgerEpoch: {required: true, description: Rises with each new tip., schema: {type: integer}}
+    ETag: {required: true, description: The tip's hash., schema: {type: string, pattern: '^"0x[0-9a-f]{64}"$'}}
+
+  responses:
+    Header:
+      description: A block's header.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/HeaderAnswer'}}}
+    Transaction:
+      description: A transaction.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content:
+        application/json:
+          schema:
+            $ref: '#/components/schemas/Answer'
+            properties: {data: {$ref: '#/components/schemas/Transaction'}}
+    Account:
+      description: An account.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content:
+        application/json:
+          schema:
+            $ref: '#/components/schemas/Answer'
+            properties: {data: {$ref: '#/components/schemas/Account'}}
+    Accounts:
+      description: The accounts.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content:
+        application/json:
+          schema:
+            $ref: '#/components/schemas/Answer'
+            properties:
+              data:
+                type: object
+                required: [items]
+                additionalProperties: false
+                properties: {items: {type: array, items: {$ref: '#/components/schemas/Account'}}}
+    Page:
+      description: A page. Only a null `next` marks the last one.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content:
+        application/json:
+          schema:
+            $ref: '#/components/schemas/Answer'
+            properties:
+              data:
+                type: object
+                required: [items, next]
+                additionalProperties: false
+                properties:
+                  items: {type: array, maxItems: 100, items: {$ref: '#/components/schemas/Transaction'}}
+                  next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
+    NotModified:
+      description: The tip is still the one in If-None-Match.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+    Absent:
+      description: At this tip there is no such thing (404), or a fork took away the cursor's block (409).
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [block, error]
+            additionalProperties: false
+            properties:
+              block: {$ref: '#/components/schemas/BlockName'}
+              error:
+                $ref: '#/components/schemas/Error'
+                properties: {code: {enum: [not_found, cursor_abandoned]}}
+    Rejected:
+      description: The request is wrong, and the message says how. It names no block.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Failure'}}}
+    Refused:
+      description: Try again, on another node if there is one. It names no block.
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Refusal'}}}
+    Healthy:
+      description: Healthy.
+      content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string}}}}}
+
+  schemas:
+    Hash: {type: string, pattern: '^0x[0-9a-f]{64}$'}
+    Address: {type: string, pattern: '^0x[0-9a-f]{40}$'}
+    AnyCaseHash: {type: string, pattern: '^0[xX][0-9a-fA-F]{64}$'}
+    AnyCaseAddress: {type: string, pattern: '^0[xX][0-9a-fA-F]{40}$'}
+    Amount: {type: string, pattern: '^[0-9]+$', description: 'Decimal, up to 2^256-1.'}
+    Count: {type: integer, format: int64, minimum: 0}
+    BlockText: {type: string, pattern: '^[0-9]+:0x[0-9a-f]{64}$', description: 'HEIGHT:HASH'}
+    BlockName:
+      type: object
+      required: [height, hash]
+      additionalProperties: false
+      properties:
+        height: {$ref: '#/components/schemas/Count'}
+        hash: {$ref: '#/components/schemas/Hash'}
+    Answer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName', description: The tip that answered.}
+        data: {type: object}
+    HeaderAnswer:
+      $ref: '#/components/schemas/Answer'
+      properties: {data: {$ref: '#/components/schemas/Header'}}
+    ForkAnswer:
+      $ref: '#/components/schemas/Answer'
+      properties:
+        data:
+          type: object
+          required: [abandoned, commonAncestor]
+          additionalProperties: false
+          properties:
+            abandoned: {$ref: '#/components/schemas/BlockName', description: The last tip that this client was sent.}
+            commonAncestor:
+              description: Null if the client saw the abandoned tip on an earlier connection.
+              oneOf: [$ref: '#/components/schemas/BlockName', type: 'null']
+    Header:
+      type: object
+      required: [height, hash, parent, time, transactionCount]
+      additionalProperties: false
+      properties:
+        height: {$ref: '#/components/schemas/Count'}
+        hash: {$ref: '#/components/schemas/Hash'}
+        parent: {$ref: '#/components/schemas/Hash'}
+        time: {$ref: '#/components/schemas/Count'}
+        transactionCount: {$ref: '#/components/schemas/Count'}
+    Transaction:
+      type: object
+      required: [hash, from, to, value, fee, nonce, status, data, blockHeight, blockHash, index]
+      additionalProperties: false
+      properties:
+        hash: {$ref: '#/components/schemas/Hash'}
+        from: {$ref: '#/components/schemas/Address'}
+        to: {oneOf: [$ref: '#/components/schemas/Address', type: 'null']}
+        value: {$ref: '#/components/schemas/Amount'}
+        fee: {$ref: '#/components/schemas/Amount'}
+        nonce: {$ref: '#/components/schemas/Count'}
+        status: {enum: [success, failed]}
+        data: {type: string, pattern: '^0x[0-9a-f]*$'}
+        blockHeight: {$ref: '#/components/schemas/Count'}
+        blockHash: {$ref: '#/components/schemas/Hash'}
+        index: {$ref: '#/components/schemas/Count'}
+    Account:
+      type: object
+      required: [address, balance, nonce]
+      additionalProperties: false
+      properties:
+        address: {$ref: '#/components/schemas/Address'}
+        balance: {$ref: '#/components/schemas/Amount'}
+        nonce: {$ref: '#/components/schemas/Count'}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
+        retryable: {type: boolean}
+    Failure:
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties: {error: {$ref: '#/components/schemas/Error'}}
+    Refusal:
+      $ref: '#/components/schemas/Failure'
+      properties: {error: {required: [retryable], properties: {retryable: {const: true}}}}
+    RpcCall:
+      type: object
+      required: [jsonrpc, method]
+      properties:
+        jsonrpc: {const: '2.0'}
+        id: {type: [string, number, 'null']}
+        method: {type: string}
+        params: {type: array}
+    RpcReply:
+      type: object
+      required: [jsonrpc, id]
+      oneOf: [required: [result, block], required: [error]]
+      properties:
+        jsonrpc: {const: '2.0'}
+        id: {type: [string, number, 'null']}
+        block: {$ref: '#/components/schemas/BlockName'}
+        result: {}
+        error: {type: object, required: [code, message], properties: {code: {type: integer}, message: {type: string}}}
+    RpcReplies:
+      oneOf:
+        - $ref: '#/components/schemas/RpcReply'
+        - {type: array, items: {$ref: '#/components/schemas/RpcReply'}}
+    PublishedBlock:
+      type: object
+      required: [height, hash, parent, time, transactions, accounts]
+      properties:
+        height: {$ref: '#/components/schemas/Count'}
+        hash: {$ref: '#/components/schemas/AnyCaseHash'}
+        parent: {$ref: '#/components/schemas/AnyCaseHash'}
+        time: {$ref: '#/components/schemas/Count'}
+        ethereum: {type: object, description: Further header fields; only JSON-RPC reads them.}
+        transactions:
+          type: array
+          items:
+            type: object
+            required: [hash, from, to, value, fee, nonce, status]
+            properties:
+              hash: {$ref: '#/components/schemas/AnyCaseHash'}
+              from: {$ref: '#/components/schemas/AnyCaseAddress'}
+              to: {oneOf: [$ref: '#/components/schemas/AnyCaseAddress', type: 'null']}
+              value: {$ref: '#/components/schemas/Amount'}
+              fee: {$ref: '#/components/schemas/Amount'}
+              nonce: {$ref: '#/components/schemas/Count'}
+              status: {enum: [success, failed]}
+              data: {type: string, pattern: '^0[xX][0-9a-fA-F]*$', default: '0x'}
+              ethereum: {type: object, description: The signature and receipt; only JSON-RPC reads them.}
+        accounts:
+          description: The state, after this block, of every account that it changed.
+          type: array
+          items:
+            type: object
+            required: [address, balance, nonce]
+            properties:
+              address: {$ref: '#/components/schemas/AnyCaseAddress'}
+              balance: {$ref: '#/components/schemas/Amount'}
+              nonce: {$ref: '#/components/schemas/Count'}
+    Fleet:
+      type: object
+      required: [leader, tip, replicas]
+      properties:
+        leader: {type: [string, 'null']}
+        source: {type: string, description: The node whose knowledge this is.}
+        tip:
+          type: [object, 'null']
+          required: [height, hash]
+          properties:
+            height: {$ref: '#/components/schemas/Count'}
+            hash: {$ref: '#/components/schemas/Hash'}
+            epoch: {type: integer}
+            finalHeight: {type: integer}
+            ageMillis: {type: integer}
+        replicas:
+          type: array
+          items:
+            type: object
+            required: [id, state]
+            properties:
+              id: {type: string}
+              state: {enum: [serving, benched, catching_up, gone]}
+              drained: {type: boolean}
+              url: {type: [string, 'null']}
+              height: {type: [integer, 'null']}
+              trouble: {type: [string, 'null']}
+        blocks:
+          description: The tree of blocks that are not settled yet, oldest first.
+          type: array
+          items: {type: object, required: [height, hash, parent, sizeBytes, onTipChain, onHeadChain]}
+        waitingFor: {type: [string, 'null'], description: Why the tip is not moving at this moment.}
+        holdingBack: {type: array, items: {type: string}, description: The serving replicas that lack the next block.}
+        alarms: {type: array, items: {$ref: '#/components/schemas/Error'}}
+        coordinators: {type: array, items: {type: object, required: [id, url, role, term, logIndex]}}
+        feedUrl: {type: [string, 'null']}
+    Drain:
+      type: object
+      required: [replica, drained]
+      properties:
+        replica: {type: string}
+        drained: {type: boolean}
+    Seat: {type: object, required: [seat], properties: {seat: {type: string}}}
