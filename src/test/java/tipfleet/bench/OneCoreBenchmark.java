@@ -1,0 +1,156 @@
+package tipfleet.bench;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.LocalFleet;
+import tipfleet.fleet.LocalNode;
+import tipfleet.fleet.Role;
+import tipfleet.load.FollowedLedger;
+import tipfleet.load.PublishLog;
+import tipfleet.load.Workload;
+import tipfleet.net.ApiClient;
+import tipfleet.publish.FeedClient;
+import tipfleet.report.Count;
+import tipfleet.report.Report;
+import tipfleet.synthetic.FeedDestination;
+import tipfleet.synthetic.LedgerSettings;
+import tipfleet.synthetic.Publisher;
+import tipfleet.synthetic.SyntheticBlock;
+import tipfleet.synthetic.SyntheticLedger;
+
+@Command(
+        name = "bench/one-core.sh",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Measures a real replica on one core, beside nginx and PostgreSQL on the same core.")
+public final class OneCoreBenchmark implements Callable<Integer> {
+    private static final LedgerSettings LEDGER = LedgerSettings.of(1, 25_000_000, Duration.ofSeconds(2));
+
+    enum Part {
+        RATES,
+        WAITS
+    }
+
+    @Option(names = "--postgres", required = true, description = "The folder of PostgreSQL's programs.")
+    private Path postgres;
+
+    @Option(names = "--dir", description = "Where to keep the data meanwhile.")
+    private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--core", description = "The servers' core. Start the benchmark itself on other cores.")
+    private String core = "0";
+
+    @Option(names = "--client-cores", description = "Two cores for wrk and pgbench.")
+    private String clientCores = "1,2";
+
+    @Option(names = "--blocks", description = "Blocks to import before measuring.")
+    private int blocks = 48;
+
+    @Option(names = "--parts", split = ",", description = "RATES with the ledger still, WAITS while importing.")
+    private Set<Part> parts = Set.of(Part.RATES, Part.WAITS);
+
+    @Option(names = "--rates", split = ",", description = "The rates of the standard mix in WAITS, in order.")
+    private List<Integer> rates = List.of(450, 20_000, 100_000, 450);
+
+    @Option(names = "--seconds", description = "The time at each of those rates.")
+    private int seconds = 30;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new OneCoreBenchmark()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        try (Scratch folder = Scratch.create(scratch, 7L << 30);
+                LocalFleet fleet = LocalFleet.open(
+                        FleetSettings.onFreePorts(folder.directory().resolve("fleet"), 1, 3));
+                ApiClient api = new ApiClient(fleet.credentials())) {
+            // PostgreSQL may run as another user.
+            Files.setPosixFilePermissions(folder.directory(), PosixFilePermissions.fromString("rwx--x--x"));
+            Rig rig = new Rig(
+                    folder.directory(),
+                    core,
+                    new Wrk(folder.directory(), clientCores),
+                    fleet.nodes(Role.REPLICA).getFirst());
+            fleet.nodes().stream().filter(node -> node.role() != Role.REPLICA).forEach(LocalNode::start);
+            rig.startReplica();
+            fleet.awaitListening();
+
+            Dataset data = preload(new FeedClient(api, fleet.feed().url()));
+            System.out.printf(
+                    "%d blocks on the chain, %,d accounts touched%n", data.chain.size(), data.knownAccounts());
+            if (parts.contains(Part.RATES)) {
+                new HighestRates(rig, data).run(postgres);
+            }
+            return !parts.contains(Part.WAITS)
+                            || waits(
+                                    rig,
+                                    data,
+                                    new FeedDestination(api, fleet.feed().url()))
+                    ? 0
+                    : 1;
+        }
+    }
+
+    private Dataset preload(FeedClient feed) throws Exception {
+        SyntheticLedger ledger = new SyntheticLedger(LEDGER);
+        List<SyntheticBlock> published = new ArrayList<>();
+        while (published.size() < blocks) {
+            published.add(ledger.next());
+            feed.publish(published.getLast().toBlock());
+        }
+        feed.publishAndAwaitTip(published.getLast().toBlock());
+        return new Dataset(LEDGER, published);
+    }
+
+    /** The open-loop client, which checks every answer against the model. Returns whether all were right. */
+    private boolean waits(Rig rig, Dataset data, FeedDestination feed) throws Exception {
+        Meter meter = new Meter();
+        List<URI> urls = List.of(rig.replica().url());
+        Duration time = Duration.ofSeconds(seconds);
+        try (Publisher _ =
+                        Publisher.start(LEDGER, feed, Publisher.ENDLESS, new PublishLog(meter::notePublished, null));
+                FollowedLedger ledger =
+                        FollowedLedger.of(urls, time.plusSeconds(10).multipliedBy(rates.size() + 1))) {
+            Path mix = rig.wrk().paths("mix", () -> data.mixed(Dataset.Keys.ZIPF));
+            rig.wrk().rate(rig.replica().url(), mix, seconds);
+            System.out.printf(
+                    "importing, highest rate of the standard mix: %,.0f/s%n",
+                    rig.wrk().rate(rig.replica().url(), mix, 10));
+            for (int rate : rates) {
+                Report report =
+                        meter.measure(ledger, urls, Workload.standard(rate, time, Duration.ofSeconds(4)), _ -> {});
+                Report.Summary whole = report.whole();
+                report.problems().stream().limit(3).forEach(System.out::println);
+                System.out.printf(
+                        "importing, %,d/s offered: %,.0f/s answered, %,d failed, %,d refused; wait p50 %.2f, p99 %.2f"
+                                + " (worst 10 s %.2f), p99.9 %.2f ms; tip lag p50 %.0f, max %.0f, forks %.0f ms; %.0f MiB%n",
+                        rate,
+                        whole.answersPerSecond(),
+                        whole.count(Count.FAILED),
+                        whole.count(Count.REFUSED),
+                        whole.waitMillis().p50(),
+                        whole.waitMillis().p99(),
+                        whole.worstP99().millis(),
+                        whole.waitMillis().p999(),
+                        whole.tipLag().p50Millis(),
+                        whole.tipLag().maxMillis(),
+                        whole.forkLag().maxMillis(),
+                        rig.anonymousMebibytes());
+            }
+        }
+        System.out.println("every answer right: " + (meter.everyAnswerRight() ? "yes" : "NO"));
+        return meter.everyAnswerRight();
+    }
+}
