@@ -1,5 +1,6 @@
 package tipfleet.query;
 
-/** The status and body that one query gets at one tip. */
-@SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
-record Answer(Status status, byte[] body) {}
+import java.nio.ByteBuffer;
+
+/** The status and body that one query gets at one tip. The body is borrowed: copy it before making another. */
+record Answer(Status status, ByteBuffer body) {}

@@ -1,154 +1,151 @@
 package tipfleet.query;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ledger.Account;
+import tipfleet.ledger.Address;
 import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Hash;
 import tipfleet.ledger.Transaction;
 import tipfleet.query.TipGate.Refused;
 import tipfleet.store.StoredTransaction;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
 /**
  * The JSON that the REST routes and the stream send. Replicas must agree on every byte (P1), so members have a fixed
  * order, there is no white space, and nothing of the replica, the epoch or the time goes into an answer.
+ *
+ * <p>One thread owns each instance, and a body is valid until it makes the next.
  */
 final class Bodies {
-    private static final JsonFactory JSON = new JsonFactory();
+    private final JsonOut json = new JsonOut();
 
-    private Bodies() {}
-
-    static byte[] header(BlockHeader tip, BlockHeader block) {
-        return data(tip, json -> {
-            place(json, block);
-            json.writeStringProperty("parent", block.parent().toString());
-            json.writeNumberProperty("time", block.time());
-            json.writeNumberProperty("transactionCount", block.transactionCount());
-        });
+    ByteBuffer header(BlockHeader tip, BlockHeader block) {
+        beginData(tip);
+        place(block.height(), block.hash()).raw(",\"parent\":").hex(block.parent());
+        json.raw(",\"time\":").number(block.time());
+        json.raw(",\"transactionCount\":").number(block.transactionCount());
+        return json.raw("}}").finish();
     }
 
-    static byte[] account(BlockHeader tip, Account account) {
-        return data(tip, json -> account(json, account));
+    ByteBuffer account(BlockHeader tip, Account account) {
+        beginData(tip);
+        account(account);
+        return json.raw("}").finish();
     }
 
-    static byte[] accounts(BlockHeader tip, List<Account> accounts) {
-        return data(tip, json -> {
-            json.writeArrayPropertyStart("items");
-            accounts.forEach(account -> {
-                account(json.writeStartObject(), account);
-                json.writeEndObject();
-            });
-            json.writeEndArray();
-        });
+    ByteBuffer accounts(BlockHeader tip, List<Account> accounts) {
+        beginData(tip);
+        items(accounts, this::account);
+        return json.raw("}}").finish();
     }
 
-    static byte[] transaction(BlockHeader tip, StoredTransaction transaction) {
-        return data(tip, json -> transaction(json, transaction));
+    ByteBuffer transaction(BlockHeader tip, StoredTransaction transaction) {
+        beginData(tip);
+        transaction(transaction);
+        return json.raw("}").finish();
     }
 
-    static byte[] page(BlockHeader tip, List<StoredTransaction> items, @Nullable Cursor next) {
-        return data(tip, json -> {
-            json.writeArrayPropertyStart("items");
-            items.forEach(item -> {
-                transaction(json.writeStartObject(), item);
-                json.writeEndObject();
-            });
-            json.writeEndArray();
-            json.writeStringProperty("next", next == null ? null : next.toString());
-        });
+    ByteBuffer page(BlockHeader tip, Page page) {
+        Cursor next = page.next();
+        beginData(tip);
+        items(page.items(), this::transaction);
+        return json.raw(",\"next\":")
+                .raw(next == null ? "null" : "\"" + next + '"')
+                .raw("}}")
+                .finish();
     }
 
-    static byte[] fork(BlockHeader tip, BlockName abandoned, @Nullable BlockName commonAncestor) {
-        return data(tip, json -> {
-            name(json, "abandoned", abandoned);
-            name(json, "commonAncestor", commonAncestor);
-        });
+    ByteBuffer fork(BlockHeader tip, BlockName abandoned, @Nullable BlockName commonAncestor) {
+        beginData(tip).raw("{\"abandoned\":");
+        name(abandoned).raw(",\"commonAncestor\":");
+        return name(commonAncestor).raw("}}").finish();
     }
 
-    /** A true statement about the ledger at that tip, such as "not found". */
-    static byte[] absence(BlockHeader tip, String code, String message) {
-        return object(json -> {
-            name(json, "block", BlockName.of(tip));
-            error(json, code, message).writeEndObject();
-        });
+    /** A true statement about the ledger at that tip, such as "not found". The message must need no escapes. */
+    ByteBuffer absence(BlockHeader tip, String code, String message) {
+        beginNamed(tip).raw("\"error\":{\"code\":\"").raw(code);
+        return json.raw("\",\"message\":\"").raw(message).raw("\"}}").finish();
     }
 
-    static byte[] rejection(String code, String message) {
-        return object(json -> error(json, code, message).writeEndObject());
+    ByteBuffer rejection(String code, String message) {
+        return beginError(code, message).raw("}}").finish();
     }
 
-    static byte[] refusal(Refused refused) {
-        return object(json -> error(json, refused.code(), refused.message())
-                .writeBooleanProperty("retryable", true)
-                .writeEndObject());
+    ByteBuffer refusal(Refused refused) {
+        return beginError(refused.code(), refused.message())
+                .raw(",\"retryable\":true}}")
+                .finish();
     }
 
-    static byte[] health(String status) {
-        return object(json -> json.writeStringProperty("status", status));
+    ByteBuffer health(String status) {
+        return json.begin().raw("{\"status\":").text(status).raw("}").finish();
     }
 
-    private static void place(JsonGenerator json, BlockHeader block) {
-        json.writeNumberProperty("height", block.height());
-        json.writeStringProperty("hash", block.hash().toString());
+    private JsonOut beginNamed(BlockHeader tip) {
+        json.begin().raw("{\"block\":");
+        return place(tip.height(), tip.hash()).raw("},");
     }
 
-    private static void name(JsonGenerator json, String member, @Nullable BlockName block) {
-        if (block == null) {
-            json.writeNullProperty(member);
-            return;
+    private JsonOut beginData(BlockHeader tip) {
+        return beginNamed(tip).raw("\"data\":");
+    }
+
+    private JsonOut beginError(String code, String message) {
+        return json.begin()
+                .raw("{\"error\":{\"code\":")
+                .text(code)
+                .raw(",\"message\":")
+                .text(message);
+    }
+
+    /** Opens an object with a block's height and hash. */
+    private JsonOut place(long height, Hash hash) {
+        return json.raw("{\"height\":").number(height).raw(",\"hash\":").hex(hash);
+    }
+
+    private JsonOut name(@Nullable BlockName block) {
+        return block == null
+                ? json.raw("null")
+                : place(block.height(), block.hash()).raw("}");
+    }
+
+    /** Opens an object with its list of items. */
+    private <T> void items(List<T> items, Consumer<T> writer) {
+        json.raw("{\"items\":[");
+        for (int i = 0; i < items.size(); i++) {
+            if (i > 0) {
+                json.raw(",");
+            }
+            writer.accept(items.get(i));
         }
-        json.writeObjectPropertyStart(member);
-        json.writeNumberProperty("height", block.height());
-        json.writeStringProperty("hash", block.hash().toString());
-        json.writeEndObject();
+        json.raw("]");
     }
 
-    private static void account(JsonGenerator json, Account account) {
-        json.writeStringProperty("address", account.address().toString());
-        json.writeStringProperty("balance", account.balance().digits());
-        json.writeNumberProperty("nonce", account.nonce());
+    private void account(Account account) {
+        json.raw("{\"address\":").hex(account.address());
+        json.raw(",\"balance\":\"").raw(account.balance().digits());
+        json.raw("\",\"nonce\":").number(account.nonce()).raw("}");
     }
 
-    private static void transaction(JsonGenerator json, StoredTransaction stored) {
+    private void transaction(StoredTransaction stored) {
         Transaction transaction = stored.transaction();
-        json.writeStringProperty("hash", transaction.hash().toString());
-        json.writeStringProperty("from", transaction.from().toString());
-        json.writeStringProperty(
-                "to", transaction.to() == null ? null : transaction.to().toString());
-        json.writeStringProperty("value", transaction.value().digits());
-        json.writeStringProperty("fee", transaction.fee().digits());
-        json.writeNumberProperty("nonce", transaction.nonce());
-        json.writeStringProperty("status", transaction.succeeded() ? "success" : "failed");
-        json.writeStringProperty("data", transaction.data().toString());
-        json.writeNumberProperty("blockHeight", stored.block().height());
-        json.writeStringProperty("blockHash", stored.block().hash().toString());
-        json.writeNumberProperty("index", stored.index());
-    }
-
-    private static JsonGenerator error(JsonGenerator json, String code, String message) {
-        return json.writeObjectPropertyStart("error")
-                .writeStringProperty("code", code)
-                .writeStringProperty("message", message);
-    }
-
-    private static byte[] data(BlockHeader tip, Consumer<JsonGenerator> members) {
-        return object(json -> {
-            name(json, "block", BlockName.of(tip));
-            members.accept(json.writeObjectPropertyStart("data"));
-            json.writeEndObject();
-        });
-    }
-
-    private static byte[] object(Consumer<JsonGenerator> members) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream(512);
-        try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
-            members.accept(json.writeStartObject());
-            json.writeEndObject();
+        Address to = transaction.to();
+        json.raw("{\"hash\":").hex(transaction.hash());
+        json.raw(",\"from\":").hex(transaction.from());
+        if (to == null) {
+            json.raw(",\"to\":null");
+        } else {
+            json.raw(",\"to\":").hex(to);
         }
-        return out.toByteArray();
+        json.raw(",\"value\":\"").raw(transaction.value().digits());
+        json.raw("\",\"fee\":\"").raw(transaction.fee().digits());
+        json.raw("\",\"nonce\":").number(transaction.nonce());
+        json.raw(transaction.succeeded() ? ",\"status\":\"success\"" : ",\"status\":\"failed\"");
+        json.raw(",\"data\":").hex(transaction.data());
+        json.raw(",\"blockHeight\":").number(stored.block().height());
+        json.raw(",\"blockHash\":").hex(stored.block().hash());
+        json.raw(",\"index\":").number(stored.index()).raw("}");
     }
 }

@@ -45,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Patience patience = new Patience();
 
     private State state = State.FREE;
+    private boolean awaitingTurn;
     private boolean ending;
     private @Nullable Subscription subscription;
     private int queuedBytes;
@@ -69,7 +70,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        serve();
+        if (!awaitingTurn) {
+            awaitingTurn = true;
+            dispatcher.awaitTurn(this);
+        }
     }
 
     @Override
@@ -101,6 +105,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Answers what can be answered now. */
     void serve() {
         serve(Refusals.CONNECTIONS, surplus ? queue.size() : 0);
+    }
+
+    /** Refuses what would have been answered now. */
+    void shed() {
+        serve(Refusals.OVERLOADED, queue.size());
     }
 
     /** The requests that a decision asked for now may be applied to. */
@@ -157,9 +166,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         ending = true;
         decoder.stop();
         if (subscription != null) {
-            unsubscribe();
             ByteBuf out = channel.alloc().ioBuffer();
-            Subscription.end(out, Refusals.STOPPING);
+            subscription.end(out, Refusals.STOPPING);
+            unsubscribe();
             send(out);
         } else if (!queue.isEmpty()) {
             queue.add(queue.removeLast().asLast());
@@ -231,12 +240,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** The oldest {@code decidedCount} requests take {@code decision}; later ones arrived too late for it. */
     private void serve(Admission decision, int decidedCount) {
-        while (state == State.FREE && unsentBytes == 0 && !queue.isEmpty()) {
-            ByteBuf out = channel.alloc().ioBuffer(1024);
-            while (state == State.FREE && !queue.isEmpty() && out.readableBytes() < BATCH_BYTES) {
-                respond(decidedCount-- > 0 ? decision : null, out);
-            }
-            send(out);
+        awaitingTurn = false;
+        try {
+            answerWhileSocketKeepsUp(decision, decidedCount);
+        } catch (RuntimeException e) {
+            // The other connections of this round must still get their turns.
+            dispatcher.service.failed(e);
+            drop("internal_error");
         }
         if (state == State.FREE && unsentBytes == 0 && ending && subscription == null) {
             end();
@@ -245,6 +255,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
             channel.config().setAutoRead(true);
         }
         account();
+    }
+
+    private void answerWhileSocketKeepsUp(Admission decision, int decidedCount) {
+        while (state == State.FREE && unsentBytes == 0 && !queue.isEmpty()) {
+            ByteBuf out = channel.alloc().ioBuffer(1024);
+            while (state == State.FREE && !queue.isEmpty() && out.readableBytes() < BATCH_BYTES) {
+                respond(decidedCount-- > 0 ? decision : null, out);
+            }
+            send(out);
+        }
     }
 
     private void respond(@Nullable Admission decision, ByteBuf out) {

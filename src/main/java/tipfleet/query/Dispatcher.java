@@ -3,6 +3,7 @@ package tipfleet.query;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -28,6 +29,9 @@ final class Dispatcher {
     private final Future<?> timer;
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Rounds freshRounds;
+    private final Rounds decidedRounds;
+    private List<Connection> unserved = new ArrayList<>();
     private List<Connection> unasked = new ArrayList<>();
     private long heldBytes;
     private boolean stopping;
@@ -35,6 +39,9 @@ final class Dispatcher {
     Dispatcher(Service service, EventLoop loop, long maxHeldBytes) {
         this.service = service;
         this.responder = new Responder(service);
+        stopped.thenRun(responder::release);
+        this.freshRounds = new Rounds(service.limits.queueDelay());
+        this.decidedRounds = new Rounds(service.limits.queueDelay());
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
         long tickNanos = Math.min(TICK_NANOS, service.limits.stallTimeout().toNanos() / 2);
@@ -65,7 +72,24 @@ final class Dispatcher {
         }
     }
 
-    /** Puts the connection in the next batch, which goes to the gate once this round of reading is over. */
+    /** Serves the connection once every ready socket has been read, when it is known how many are waiting. */
+    void awaitTurn(Connection connection) {
+        if (unserved.isEmpty()) {
+            loop.execute(this::serveRound);
+        }
+        unserved.add(connection);
+    }
+
+    private void serveRound() {
+        List<Connection> round = unserved;
+        unserved = new ArrayList<>();
+        freshRounds.run(
+                round.size(),
+                turn -> round.get(turn).serve(),
+                turn -> round.get(turn).shed());
+    }
+
+    /** Puts the connection in the next batch, which goes to the gate once this round is over. */
     void awaitGate(Connection connection) {
         if (unasked.isEmpty()) {
             loop.execute(this::askGate);
@@ -78,18 +102,21 @@ final class Dispatcher {
         List<Connection> batch = unasked;
         unasked = new ArrayList<>();
         int[] counts = batch.stream().mapToInt(Connection::queued).toArray();
+        long askedNanos = System.nanoTime();
         service.gate.admit(admission -> {
-            if (!execute(() -> apply(admission, batch, counts))) {
+            if (!execute(() -> apply(admission, batch, counts, askedNanos))) {
                 release(admission);
             }
         });
     }
 
-    private static void apply(Admission admission, List<Connection> batch, int[] counts) {
+    private void apply(Admission admission, List<Connection> batch, int[] counts, long askedNanos) {
         try {
-            for (int i = 0; i < counts.length; i++) {
-                batch.get(i).decided(admission, counts[i]);
-            }
+            service.metrics.waitedForGate(Arrays.stream(counts).sum(), System.nanoTime() - askedNanos);
+            decidedRounds.run(
+                    counts.length,
+                    turn -> batch.get(turn).decided(admission, counts[turn]),
+                    turn -> batch.get(turn).decided(Refusals.OVERLOADED, counts[turn]));
         } finally {
             release(admission);
         }

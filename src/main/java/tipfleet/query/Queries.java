@@ -1,49 +1,58 @@
 package tipfleet.query;
 
-import java.util.List;
+import java.nio.ByteBuffer;
 import tipfleet.ledger.BlockHeader;
 import tipfleet.store.Snapshot;
 import tipfleet.store.StoredTransaction;
 
 /** What each REST query means: a pure function from a query and a snapshot to its answer. */
 final class Queries {
-    private Queries() {}
+    private static final String NO_BLOCK = "no such block on the tip's chain";
+    private static final String NO_TRANSACTION = "no such transaction on the tip's chain";
 
-    static Answer answer(Route.Query query, Snapshot snapshot) {
+    private final Bodies bodies;
+
+    Queries(Bodies bodies) {
+        this.bodies = bodies;
+    }
+
+    Answer answer(Route.Query query, Snapshot snapshot) {
         BlockHeader tip = snapshot.header();
         return switch (query) {
-            case Route.TipHeader() -> ok(Bodies.header(tip, tip));
+            case Route.TipHeader() -> ok(bodies.header(tip, tip));
             case Route.Header(BlockId id) -> {
                 BlockHeader block = id.find(snapshot);
-                yield block == null ? notFound(tip, "block") : ok(Bodies.header(tip, block));
+                yield block == null ? notFound(tip, NO_BLOCK) : ok(bodies.header(tip, block));
             }
             case Route.TransactionByHash(var hash) -> {
                 StoredTransaction found = snapshot.transaction(hash);
-                yield found == null ? notFound(tip, "transaction") : ok(Bodies.transaction(tip, found));
+                yield found == null ? notFound(tip, NO_TRANSACTION) : ok(bodies.transaction(tip, found));
             }
-            case Route.Balance(var address) -> ok(Bodies.account(tip, snapshot.account(address)));
+            case Route.Balance(var address) -> ok(bodies.account(tip, snapshot.account(address)));
             case Route.Balances(var addresses) ->
-                ok(Bodies.accounts(
+                ok(bodies.accounts(
                         tip, addresses.stream().map(snapshot::account).toList()));
             case Route.BlockTransactions page -> blockTransactions(page, snapshot);
             case Route.History page -> history(page, snapshot);
         };
     }
 
-    private static Answer blockTransactions(Route.BlockTransactions query, Snapshot snapshot) {
+    private Answer blockTransactions(Route.BlockTransactions query, Snapshot snapshot) {
         Cursor after = query.after();
         if (after != null && !after.block().isOnChain(snapshot)) {
             return abandoned(snapshot.header());
         }
         BlockHeader block = query.block().find(snapshot);
         if (block == null) {
-            return notFound(snapshot.header(), "block");
+            return notFound(snapshot.header(), NO_BLOCK);
         }
         int first = after == null ? 0 : (int) Math.min(after.index() + 1L, block.transactionCount());
-        return page(snapshot.header(), snapshot.transactions(block, first, query.limit() + 1), query.limit());
+        Page page = new Page(query.limit());
+        snapshot.transactions(block, first, query.limit() + 1, page::offer);
+        return ok(bodies.page(snapshot.header(), page));
     }
 
-    private static Answer history(Route.History query, Snapshot snapshot) {
+    private Answer history(Route.History query, Snapshot snapshot) {
         Cursor after = query.after();
         if (after != null && !after.block().isOnChain(snapshot)) {
             return abandoned(snapshot.header());
@@ -51,29 +60,21 @@ final class Queries {
         long beforeHeight =
                 after == null ? snapshot.header().height() : after.block().height();
         int beforeIndex = after == null ? Integer.MAX_VALUE : after.index();
-        List<StoredTransaction> found = snapshot.history(query.address(), beforeHeight, beforeIndex, query.limit() + 1);
-        return page(snapshot.header(), found, query.limit());
+        Page page = new Page(query.limit());
+        snapshot.history(query.address(), beforeHeight, beforeIndex, page::offer);
+        return ok(bodies.page(snapshot.header(), page));
     }
 
-    /** {@code found} has one item beyond the limit unless this is the last page, whose {@code next} is null. */
-    private static Answer page(BlockHeader tip, List<StoredTransaction> found, int limit) {
-        if (found.size() <= limit) {
-            return ok(Bodies.page(tip, found, null));
-        }
-        return ok(Bodies.page(tip, found.subList(0, limit), Cursor.at(found.get(limit - 1))));
-    }
-
-    private static Answer ok(byte[] body) {
+    private static Answer ok(ByteBuffer body) {
         return new Answer(Status.OK, body);
     }
 
-    private static Answer notFound(BlockHeader tip, String subject) {
-        return new Answer(
-                Status.NOT_FOUND, Bodies.absence(tip, "not_found", "no such " + subject + " on the tip's chain"));
+    private Answer notFound(BlockHeader tip, String message) {
+        return new Answer(Status.NOT_FOUND, bodies.absence(tip, "not_found", message));
     }
 
-    private static Answer abandoned(BlockHeader tip) {
+    private Answer abandoned(BlockHeader tip) {
         String message = "a fork took away the cursor's block; start again from the first page";
-        return new Answer(Status.CONFLICT, Bodies.absence(tip, "cursor_abandoned", message));
+        return new Answer(Status.CONFLICT, bodies.absence(tip, "cursor_abandoned", message));
     }
 }

@@ -2,6 +2,7 @@ package tipfleet.query;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -17,6 +18,7 @@ final class QueryMetrics {
     private final Counter responses;
     private final Counter refusals;
     private final Counter dropped;
+    private final Histogram gateWait;
 
     /** By route and status, so that counting a response looks up no labels. */
     private final AtomicReferenceArray<CounterDataPoint> responsePoints =
@@ -27,6 +29,13 @@ final class QueryMetrics {
         responses = counter("tipfleet_query_responses_total", "Responses sent", "route", "status");
         refusals = counter("tipfleet_query_refusals_total", "Retryable refusals", "reason");
         dropped = counter("tipfleet_query_dropped_connections_total", "Connections closed for a limit", "reason");
+        gateWait = Histogram.builder()
+                .name("tipfleet_query_gate_wait_seconds")
+                .help("How long requests that found no running lease waited for the tip to be confirmed")
+                .classicOnly()
+                .classicUpperBounds(0.001, 0.002, 0.005, 0.02, 0.1, 1)
+                .withoutExemplars()
+                .register(registry);
         Metrics.gauge(registry, "tipfleet_query_connections", "Open connections", connections::getAsInt);
     }
 
@@ -44,6 +53,12 @@ final class QueryMetrics {
 
     void refused(Refused refused) {
         refusals.labelValues(refused.code()).inc();
+    }
+
+    void waitedForGate(int requests, long nanos) {
+        for (int i = 0; i < requests; i++) {
+            gateWait.observe(nanos / 1e9);
+        }
     }
 
     void dropped(String reason) {

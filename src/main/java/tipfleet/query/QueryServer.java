@@ -55,15 +55,10 @@ public final class QueryServer implements AutoCloseable {
         }
     }
 
-    /** Event loops for one or many servers. Reads may block them, so nothing urgent may share them. */
-    public static EventLoopGroup newEventLoops(int threads) {
-        return Transport.eventLoops("query", threads);
-    }
-
     /**
      * Listens on the endpoint.
      *
-     * @param loops from {@link #newEventLoops}; the caller stops them after closing the server
+     * @param loops may serve many replicas, but nothing urgent, as a read from disk blocks them; the caller stops them after closing the server
      * @throws SetupException if the port cannot be bound
      */
     public static QueryServer start(

@@ -1,6 +1,7 @@
 package tipfleet.query;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,24 +16,27 @@ final class Responder {
     private static final long MAX_WORKER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Service service;
+    private final Bodies bodies = new Bodies();
+    private final Queries queries = new Queries(bodies);
+    private final AnswerCache cache = new AnswerCache();
     private final Responses responses;
 
     Responder(Service service) {
         this.service = service;
-        this.responses = new Responses(service.metrics);
+        this.responses = new Responses(service.metrics, bodies);
     }
 
     /** Responds to a request that needs no tip, now or by way of {@link Connection#defer}. */
     void respond(Connection connection, Request request, Route.Ungated route, ByteBuf out) {
         switch (route) {
-            case Route.Live _ -> responses.plain(out, request, Status.OK, Bodies.health("live"));
+            case Route.Live _ -> responses.plain(out, request, Status.OK, bodies.health("live"));
             case Route.Ready _ -> ready(request, out);
             case Route.Metrics _ -> scrape(connection, request, out);
             case Route.Continue _ -> responses.proceed(out);
             case Route.Preflight(String methods) -> responses.preflight(out, request, methods);
             case Route.WrongMethod(String methods) -> responses.wrongMethod(out, request, methods);
             case Route.Rejected(Status status, String code, String message) ->
-                responses.plain(out, request, status, Bodies.rejection(code, message));
+                responses.plain(out, request, status, bodies.rejection(code, message));
         }
     }
 
@@ -53,14 +57,13 @@ final class Responder {
 
     private void answer(Connection connection, Request request, Route.Gated route, Admitted admitted, ByteBuf out) {
         switch (route) {
-            case Route.Query query ->
-                responses.answer(out, request, admitted.tip(), Queries.answer(query, admitted.snapshot()));
+            case Route.Query query -> responses.answer(out, request, admitted.tip(), lookUp(query, admitted));
             case Route.Rpc _ -> call(connection, request, admitted, out);
             case Route.NextEvents(Subscription subscription) -> subscription.advance(out, admitted);
             case Route.Stream _ -> {
                 responses.streamHead(out, request, admitted.tip());
                 if (!request.headOnly()) {
-                    Subscription subscription = new Subscription(request.known());
+                    Subscription subscription = new Subscription(request.known(), bodies);
                     subscription.advance(out, admitted);
                     connection.subscribe(subscription);
                 }
@@ -68,13 +71,31 @@ final class Responder {
         }
     }
 
+    /** Only history pages cost enough more to make than to copy for the cache to pay. */
+    private Answer lookUp(Route.Query query, Admitted admitted) {
+        if (!(query instanceof Route.History)) {
+            return queries.answer(query, admitted.snapshot());
+        }
+        Answer answer = cache.get(admitted.tip(), query);
+        if (answer == null) {
+            answer = queries.answer(query, admitted.snapshot());
+            cache.offer(query, answer);
+        }
+        return answer;
+    }
+
+    /** Frees the cache. Nothing may be answered afterwards. */
+    void release() {
+        cache.release();
+    }
+
     private void refuse(Connection connection, Request request, Refused refused, ByteBuf out) {
         service.metrics.refused(refused);
         if (request.route() instanceof Route.Rpc) {
             byte[] body = service.rpc.refuse(request.body().array(), refused.message());
-            responses.plain(out, request, Status.TOO_MANY_REQUESTS, body);
-        } else if (request.route() instanceof Route.NextEvents) {
-            Subscription.end(out, refused);
+            responses.plain(out, request, Status.TOO_MANY_REQUESTS, ByteBuffer.wrap(body));
+        } else if (request.route() instanceof Route.NextEvents(Subscription subscription)) {
+            subscription.end(out, refused);
             connection.unsubscribe();
         } else {
             responses.refusal(out, request, refused);
@@ -85,7 +106,7 @@ final class Responder {
         if (service.draining) {
             responses.refusal(out, request, Refusals.STOPPING);
         } else if (service.gate.ready()) {
-            responses.plain(out, request, Status.OK, Bodies.health("ready"));
+            responses.plain(out, request, Status.OK, bodies.health("ready"));
         } else {
             responses.refusal(out, request, Refusals.NOT_READY);
         }

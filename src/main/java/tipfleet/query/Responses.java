@@ -3,6 +3,7 @@ package tipfleet.query;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Tip;
 import tipfleet.node.Metrics;
@@ -13,7 +14,7 @@ import tipfleet.query.TipGate.Refused;
  * loop owns each instance.
  */
 final class Responses {
-    private static final byte[] NOTHING = new byte[0];
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
     private static final byte[] END_OF_LINE = lines("");
     private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
     private static final byte[] CLOSE = lines("Connection: close");
@@ -28,9 +29,11 @@ final class Responses {
     private static final byte[] METRICS = lines("Content-Type: " + Metrics.CONTENT_TYPE, NO_STORE);
 
     private final QueryMetrics metrics;
+    private final Bodies bodies;
     private @Nullable TipHeaders latest;
 
-    Responses(QueryMetrics metrics) {
+    Responses(QueryMetrics metrics, Bodies bodies) {
+        this.bodies = bodies;
         this.metrics = metrics;
     }
 
@@ -48,20 +51,20 @@ final class Responses {
 
     void rpcReply(ByteBuf out, Request request, Tip tip, RpcHandler.Reply reply) {
         byte[] headers = reply.namesBlock() ? headersOf(tip).uncacheable : UNNAMED;
-        write(out, request, Status.of(reply.status()), headers, reply.body());
+        write(out, request, Status.of(reply.status()), headers, ByteBuffer.wrap(reply.body()));
     }
 
     void refusal(ByteBuf out, Request request, Refused refused) {
-        write(out, request, Status.UNAVAILABLE, REFUSED, Bodies.refusal(refused));
+        write(out, request, Status.UNAVAILABLE, REFUSED, bodies.refusal(refused));
     }
 
     /** JSON that names no block. */
-    void plain(ByteBuf out, Request request, Status status, byte[] body) {
+    void plain(ByteBuf out, Request request, Status status, ByteBuffer body) {
         write(out, request, status, UNNAMED, body);
     }
 
     void metrics(ByteBuf out, Request request, byte[] text) {
-        write(out, request, Status.OK, METRICS, text);
+        write(out, request, Status.OK, METRICS, ByteBuffer.wrap(text));
     }
 
     void preflight(ByteBuf out, Request request, String methods) {
@@ -75,7 +78,7 @@ final class Responses {
     }
 
     void wrongMethod(ByteBuf out, Request request, String methods) {
-        byte[] body = Bodies.rejection("method_not_allowed", "this route takes " + methods);
+        ByteBuffer body = bodies.rejection("method_not_allowed", "this route takes " + methods);
         write(out, request, Status.METHOD_NOT_ALLOWED, lines(JSON, NO_STORE, ANY_ORIGIN, "Allow: " + methods), body);
     }
 
@@ -93,14 +96,14 @@ final class Responses {
                 .writeBytes(END_OF_LINE);
     }
 
-    private void write(ByteBuf out, Request request, Status status, byte[] headers, byte[] body) {
+    private void write(ByteBuf out, Request request, Status status, byte[] headers, ByteBuffer body) {
         metrics.responded(request.route(), status);
         out.writeBytes(status.line).writeBytes(headers);
         if (request.last()) {
             out.writeBytes(CLOSE);
         }
         if (status.allowsBody()) {
-            out.writeBytes(CONTENT_LENGTH).writeCharSequence(Integer.toString(body.length), US_ASCII);
+            out.writeBytes(CONTENT_LENGTH).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
             out.writeBytes(END_OF_LINE);
         }
         out.writeBytes(END_OF_LINE);

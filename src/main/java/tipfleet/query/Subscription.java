@@ -3,6 +3,7 @@ package tipfleet.query;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,16 @@ import tipfleet.store.Snapshot;
  * client that reads slowly skips tips instead of queueing them, but is always told when one that it saw was abandoned.
  */
 final class Subscription {
+    private final Bodies bodies;
+
     /** The last tip sent and its ancestors down to the final height, newest first. */
     private List<BlockName> seen;
 
     private boolean announced;
 
     /** A client that reconnects names the last event that it got, perhaps from another replica. */
-    Subscription(@Nullable String lastEventId) {
+    Subscription(@Nullable String lastEventId, Bodies bodies) {
+        this.bodies = bodies;
         BlockName last = lastEventId == null ? null : BlockName.parse(lastEventId);
         seen = last == null ? List.of() : List.of(last);
     }
@@ -43,16 +47,16 @@ final class Subscription {
                     .filter(block -> block.isOnChain(snapshot))
                     .findFirst()
                     .orElse(null);
-            event(out, "event: fork", Bodies.fork(tip, seen.getFirst(), ancestor));
+            event(out, "event: fork", bodies.fork(tip, seen.getFirst(), ancestor));
         }
-        event(out, "event: tip\nid: " + name, Bodies.header(tip, tip));
+        event(out, "event: tip\nid: " + name, bodies.header(tip, tip));
         seen = unsettled(admitted);
         announced = true;
     }
 
     /** The last event: silence must not pass for a quiet ledger (P3). */
-    static void end(ByteBuf out, Refused refused) {
-        event(out, "retry: 1000\nevent: unavailable", Bodies.refusal(refused));
+    void end(ByteBuf out, Refused refused) {
+        event(out, "retry: 1000\nevent: unavailable", bodies.refusal(refused));
     }
 
     private static List<BlockName> unsettled(Admitted admitted) {
@@ -66,7 +70,7 @@ final class Subscription {
         return names;
     }
 
-    private static void event(ByteBuf out, String fields, byte[] json) {
+    private static void event(ByteBuf out, String fields, ByteBuffer json) {
         out.writeCharSequence(fields + "\ndata: ", US_ASCII);
         out.writeBytes(json).writeByte('\n').writeByte('\n');
     }

@@ -41,7 +41,8 @@ final class WarmUp {
     /** Ends each round, and its response is known by its last bytes. */
     private static final String LAST_TARGET = "/health/live";
 
-    private static final String LAST_BYTES = new String(Bodies.health("live"), US_ASCII);
+    private static final String LAST_BYTES =
+            US_ASCII.decode(new Bodies().health("live")).toString();
 
     private final Snapshot snapshot;
     private final SplittableRandom random = new SplittableRandom(0);

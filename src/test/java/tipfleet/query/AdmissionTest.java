@@ -64,6 +64,7 @@ class AdmissionTest {
             assertThat(wire.read().status()).isEqualTo(200);
         }
         assertThat(gate.held).isEmpty();
+        assertThat(replica.metrics()).contains("tipfleet_query_gate_wait_seconds_count 10");
     }
 
     @ParameterizedTest

@@ -1,7 +1,9 @@
 package tipfleet.query;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tipfleet.ledger.Account;
@@ -17,6 +19,7 @@ import tipfleet.store.StoredTransaction;
 final class ListSnapshot implements Snapshot {
     final AtomicInteger pins = new AtomicInteger();
     volatile RuntimeException failure;
+    volatile Duration readTime = Duration.ZERO;
 
     private final List<Block> chain;
 
@@ -109,6 +112,7 @@ final class ListSnapshot implements Snapshot {
         if (failure != null) {
             throw failure;
         }
+        LockSupport.parkNanos(readTime.toNanos());
         return chain.reversed().stream();
     }
 

@@ -69,7 +69,8 @@ class ParsingPropertiesTest {
 
         switch (Router.route(HttpMethod.GET, target)) {
             case Route.Query query ->
-                assertThat(Queries.answer(query, snapshot).status()).isIn(Status.OK, Status.NOT_FOUND);
+                assertThat(new Queries(new Bodies()).answer(query, snapshot).status())
+                        .isIn(Status.OK, Status.NOT_FOUND);
             case Route other ->
                 assertThat(other)
                         .isInstanceOfSatisfying(

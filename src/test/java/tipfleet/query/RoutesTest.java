@@ -125,6 +125,30 @@ class RoutesTest {
     }
 
     @Test
+    void pageOfHugeTransactionsEndsEarlyAndTheNextGoesOn() throws IOException {
+        replica.gate.moveTo(Sample.block(0, 1, Sample.hash(0), 5, Page.MAX_DATA_BYTES / 4));
+
+        assertThat(places(replica.get("/v1/blocks/0/transactions"))).hasSize(4);
+        assertThat(walk("/v1/accounts/" + ALICE + "/transactions?")).containsExactly("0.4", "0.3", "0.2", "0.1", "0.0");
+    }
+
+    @Test
+    void hotPageIsTheSameEachTimeAndChangesWithTheTip() throws IOException {
+        String history = "/v1/accounts/" + BOB + "/transactions";
+        String first = replica.get(history).body();
+        replica.get(history);
+        replica.snapshot.failure = new IllegalStateException("a third request reads nothing");
+        assertThat(replica.get(history).body()).isEqualTo(first);
+
+        replica.gate.moveTo(A7, A8, B9);
+        assertThat(replica.get(history).at("/data/items/0/blockHash"))
+                .isEqualTo(B9.hash().toString());
+
+        replica.gate.mode = ManualGate.Mode.REFUSE;
+        assertThat(replica.get(history).status()).isEqualTo(503);
+    }
+
+    @Test
     void cursorWorksOnAnotherReplicaAtALaterTip() throws IOException {
         String history = "/v1/accounts/" + BOB + "/transactions?limit=3";
         String cursor = replica.get(history).at("/data/next");
