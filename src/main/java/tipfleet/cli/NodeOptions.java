@@ -2,6 +2,7 @@ package tipfleet.cli;
 
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import tipfleet.net.Credentials;
 import tipfleet.net.Network;
@@ -23,7 +24,11 @@ final class NodeOptions {
             description = "This host's folder from `tipfleet init`.")
     private Path credentials;
 
-    @Option(names = "--port", required = true, description = "The port of this node's URL. It takes the next two too.")
+    @Option(
+            names = "--port",
+            required = true,
+            showDefaultValue = Visibility.NEVER,
+            description = "The port of this node's URL. It takes the next two too.")
     private int port;
 
     @Option(

@@ -1,26 +1,27 @@
 package tipfleet.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Properties;
-import java.util.Set;
+import java.util.List;
 import java.util.stream.Stream;
 
-/** A node's data folder, locked for as long as it is open, and labelled so that no other node or cluster uses it. */
+/**
+ * A node's data folder, locked for as long as it is open, and labelled so that no other node or cluster uses it.
+ *
+ * <p>The label is the name of the empty file that is locked, {@code tipfleet+FORMAT+CLUSTER+OWNER}. Having no content,
+ * it cannot be torn by a crash or damaged on disk.
+ */
 public final class DataDirectory implements AutoCloseable {
     private static final String FORMAT = "1";
-    private static final String LABEL = "tipfleet.properties";
-    private static final String LOCK = "tipfleet.lock";
-    private static final Set<String> HARMLESS = Set.of(LOCK, LABEL + ".tmp", "lost+found");
+    private static final String PRODUCT = "tipfleet";
+    private static final List<String> LABEL_PARTS = List.of("product", "format", "cluster", "owner");
 
     private final Path path;
     private final FileChannel lock;
@@ -39,12 +40,10 @@ public final class DataDirectory implements AutoCloseable {
         Path path = directory.toAbsolutePath().normalize();
         try {
             DurableFiles.createDirectories(path);
-            requireOurs(path, cluster, owner);
-            DataDirectory opened = new DataDirectory(path, lock(path));
-            if (!Files.exists(path.resolve(LABEL))) {
-                String label = "format=" + FORMAT + "\ncluster=" + cluster + "\nowner=" + owner + "\n";
-                DurableFiles.write(path.resolve(LABEL), label.getBytes(UTF_8));
-            }
+            List<String> label = List.of(PRODUCT, FORMAT, cluster, owner);
+            requireOurs(path, label);
+            DataDirectory opened = new DataDirectory(path, lock(path, String.join("+", label)));
+            DurableFiles.sync(path);
             return opened;
         } catch (IOException e) {
             throw new SetupException("cannot use the data folder " + path + ": " + e, e);
@@ -73,8 +72,8 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static FileChannel lock(Path path) throws IOException {
-        FileChannel channel = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
+    private static FileChannel lock(Path path, String label) throws IOException {
+        FileChannel channel = FileChannel.open(path.resolve(label), CREATE, WRITE);
         OverlappingFileLockException heldByThisProcess = null;
         try {
             if (channel.tryLock() != null) {
@@ -87,28 +86,28 @@ public final class DataDirectory implements AutoCloseable {
         throw new SetupException("the data folder " + path + " is in use by a running tipfleet", heldByThisProcess);
     }
 
-    private static void requireOurs(Path path, String cluster, String owner) throws IOException {
-        if (!Files.exists(path.resolve(LABEL))) {
-            try (Stream<Path> entries = Files.list(path)) {
-                if (entries.anyMatch(
-                        entry -> !HARMLESS.contains(entry.getFileName().toString()))) {
-                    throw new SetupException(
-                            "the data folder " + path + " has other files and no " + LABEL + "; give an empty folder");
+    private static void requireOurs(Path path, List<String> expected) throws IOException {
+        List<String> names;
+        try (Stream<Path> entries = Files.list(path)) {
+            names = entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.equals("lost+found"))
+                    .toList();
+        }
+        List<List<String>> labels = names.stream()
+                .map(name -> List.of(name.split("\\+", -1)))
+                .filter(parts ->
+                        parts.size() == expected.size() && parts.getFirst().equals(PRODUCT))
+                .toList();
+        if (labels.isEmpty() && !names.isEmpty()) {
+            throw new SetupException("the data folder " + path + " has other files than tipfleet's; give an empty one");
+        }
+        for (List<String> label : labels) {
+            for (int part = 0; part < label.size(); part++) {
+                if (!label.get(part).equals(expected.get(part))) {
+                    throw new SetupException("the data folder %s is of another %s: it has %s, and this node has %s"
+                            .formatted(path, LABEL_PARTS.get(part), label.get(part), expected.get(part)));
                 }
             }
-            return;
-        }
-        Properties label = new Properties();
-        label.load(new StringReader(Files.readString(path.resolve(LABEL))));
-        require(path, label, "format", FORMAT);
-        require(path, label, "cluster", cluster);
-        require(path, label, "owner", owner);
-    }
-
-    private static void require(Path path, Properties label, String key, String expected) {
-        if (!expected.equals(label.getProperty(key))) {
-            throw new SetupException("the data folder %s is of another %s: it has %s, and this node has %s"
-                    .formatted(path, key, label.getProperty(key), expected));
         }
     }
 }
