@@ -74,7 +74,7 @@ final class Download {
             return;
         }
         loop.offload(
-                () -> ChunkDigests.of(path),
+                () -> Shelf.digests(path),
                 digests -> {
                     leftoverDigests = digests.toBytes();
                     then.run();

@@ -5,16 +5,23 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import tipfleet.blockfile.ChunkDigests;
 import tipfleet.ledger.Hash;
+import tipfleet.node.LowPriority;
 
 /** Opens stored block files for sending. It blocks, so it is used off the event loop. */
 final class Shelf {
-    private final BlockFiles files;
+    /**
+     * However many peers are rebuilding, files are hashed one at a time and behind queries. On a virtual thread, a read
+     * from a cold disk would keep a one-core machine's only carrier from syncing the live block.
+     */
+    private static final Executor HASHING = Executors.newSingleThreadExecutor(LowPriority.threads("relay-hash", 3));
 
-    /** Hashing a file takes the core from queries, so however many peers are rebuilding, one file at a time. */
-    private final Semaphore hashing = new Semaphore(1, true);
+    private final BlockFiles files;
 
     Shelf(BlockFiles files) {
         this.files = files;
@@ -26,18 +33,22 @@ final class Shelf {
         if (path.isEmpty()) {
             return Optional.empty();
         }
-        ChunkDigests manifest;
-        hashing.acquireUninterruptibly();
-        try {
-            manifest = ChunkDigests.of(path.get());
-        } finally {
-            hashing.release();
-        }
+        ChunkDigests manifest = digests(path.get());
         if (!manifest.root().equals(digest)) {
             files.damaged(block);
             return Optional.empty();
         }
         return Optional.of(openWhole(block, manifest, path.get()));
+    }
+
+    static ChunkDigests digests(Path file) throws IOException {
+        FutureTask<ChunkDigests> task = new FutureTask<>(() -> ChunkDigests.of(file));
+        HASHING.execute(task);
+        try {
+            return task.get();
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IOException("cannot hash " + file + ": " + e.getMessage(), e);
+        }
     }
 
     static Share openWhole(Hash block, ChunkDigests manifest, Path path) throws IOException {

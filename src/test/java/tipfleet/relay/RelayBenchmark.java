@@ -4,24 +4,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Peer;
 import tipfleet.chain.Sources;
 import tipfleet.relay.TestFleet.Node;
 import tipfleet.relay.TestFleet.TestBlock;
 
 /**
  * Times 25 MB blocks through real relays on loopback, all in this process. The arguments are an empty folder, the
- * number of replicas, and how many of them are paused in the middle of each block.
+ * number of replicas, and how many of them are paused in the middle of each block. Then one more replica fetches history.
  */
 final class RelayBenchmark {
     private static final int WARM_UP_BLOCKS = 10;
     private static final int BLOCKS = 15;
     private static final int BLOCK_BYTES = 25_000_000;
+    private static final int OLD_BLOCKS_AT_ONCE = 4;
 
     private record Run(double medianMillis, double lastMillis, double cpuMillis, double feedCopies) {}
 
@@ -52,6 +57,7 @@ final class RelayBenchmark {
                     median(timed.stream().map(Run::lastMillis).toList()),
                     median(timed.stream().map(Run::cpuMillis).toList()),
                     median(timed.stream().map(Run::feedCopies).toList()));
+            rebuild(fleet.node("empty"), replicas.subList(0, Math.min(3, replicas.size())));
         }
     }
 
@@ -82,6 +88,29 @@ final class RelayBenchmark {
         }
         return new Run(
                 median(millis), millis.getLast(), cpuMillis, (feed.metric("sent_bytes") - sentBefore) / BLOCK_BYTES);
+    }
+
+    private static void rebuild(Node empty, List<Node> serving) throws IOException, InterruptedException {
+        List<BlockInfo> history = new ArrayList<>();
+        for (int n = 0; n < BLOCKS; n++) {
+            TestBlock block = TestBlock.of(1000 + n, BLOCK_BYTES);
+            history.add(block.info());
+            for (Node node : serving) {
+                node.store(block);
+            }
+        }
+        List<Peer> peers = serving.stream().map(node -> node.peer).toList();
+        empty.relay.sources(new Sources(peers, peers));
+        Semaphore inFlight = new Semaphore(OLD_BLOCKS_AT_ONCE);
+        long startNanos = System.nanoTime();
+        for (BlockInfo block : history) {
+            inFlight.acquire();
+            empty.relay.fetchOld(block, empty.path(block)).thenRun(inFlight::release);
+        }
+        inFlight.acquire(OLD_BLOCKS_AT_ONCE);
+        System.out.printf(
+                "old blocks from %d peers: %.0f MB/s%n",
+                peers.size(), 1e3 * BLOCKS * BLOCK_BYTES / (System.nanoTime() - startNanos));
     }
 
     private static Duration cpu() {

@@ -108,7 +108,11 @@ final class TestFleet implements AutoCloseable {
         }
 
         Path path(TestBlock block) {
-            return directory.resolve(peer.id() + "-" + block.info.height());
+            return path(block.info);
+        }
+
+        Path path(BlockInfo block) {
+            return directory.resolve(peer.id() + "-" + block.height());
         }
 
         void store(TestBlock block) throws IOException {

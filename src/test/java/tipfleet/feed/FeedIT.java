@@ -1,0 +1,99 @@
+package tipfleet.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.blockfile.RandomBlocks;
+import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.LocalFleet;
+import tipfleet.fleet.LocalNode;
+import tipfleet.fleet.Role;
+import tipfleet.ledger.Block;
+import tipfleet.ledger.Bytes;
+import tipfleet.ledger.Hash;
+import tipfleet.net.ApiClient;
+import tipfleet.publish.FeedClient;
+import tipfleet.publish.Receipt;
+
+/** The feed among real processes: it keeps nothing that cannot be rebuilt. */
+@Timeout(180)
+class FeedIT {
+    @TempDir
+    Path directory;
+
+    private final RandomBlocks blocks = new RandomBlocks(1, 20, 50);
+    private final Block first = blocks.block(1, new Hash(9, 9, 9, 9), 5);
+    private LocalFleet fleet;
+    private ApiClient api;
+    private FeedClient feed;
+
+    @BeforeEach
+    void start() throws Exception {
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory.resolve("fleet"), 2, 1));
+        api = new ApiClient(fleet.credentials());
+        feed = new FeedClient(api, fleet.feed().url());
+        feed.publishAndAwaitTip(first);
+    }
+
+    @AfterEach
+    void stop() {
+        api.close();
+        fleet.close();
+    }
+
+    @Test
+    void aFeedThatDiesBetweenRegisteringAndSendingWedgesNothing() throws Exception {
+        Block kept = blocks.child(first, 5);
+        publishUnsentAndKillTheFeed(kept);
+        fleet.feed().start();
+        assertThat(feed.ledger().missing()).isEmpty();
+        assertThat(feed.publishAndAwaitTip(blocks.child(kept, 5)).status()).isEqualTo(Receipt.Status.TIP);
+
+        Block lost = blocks.child(kept, 5);
+        publishUnsentAndKillTheFeed(lost);
+        wipeAndStartTheFeed();
+        assertThat(feed.ledger().missing()).containsExactly(lost.hash());
+        assertThat(feed.publishAndAwaitTip(lost).status()).isEqualTo(Receipt.Status.TIP);
+    }
+
+    @Test
+    void aWipedFeedStillKnowsBlocksThatTheCoordinatorHasForgotten() throws Exception {
+        Block head = first;
+        while (head.height() < 100) {
+            head = blocks.child(head, 1);
+            feed.publish(head);
+        }
+        feed.publishAndAwaitTip(head);
+        fleet.feed().kill();
+        wipeAndStartTheFeed();
+        Block reused = new Block(101, first.hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
+
+        assertThat(feed.publish(first).status()).isEqualTo(Receipt.Status.TIP);
+        assertThatThrownBy(() -> feed.publish(reused)).hasMessageContaining("conflicting_block");
+        assertThat(feed.ledger().head()).isEqualTo(head.header());
+    }
+
+    private void publishUnsentAndKillTheFeed(Block block) throws Exception {
+        for (LocalNode replica : fleet.nodes(Role.REPLICA)) {
+            replica.pause();
+        }
+        feed.publish(block);
+        fleet.feed().kill();
+        for (LocalNode replica : fleet.nodes(Role.REPLICA)) {
+            replica.resume();
+        }
+    }
+
+    private void wipeAndStartTheFeed() throws Exception {
+        Files.move(fleet.feed().data(), directory.resolve("lost"));
+        fleet.feed().start();
+    }
+}
