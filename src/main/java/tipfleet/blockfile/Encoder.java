@@ -3,11 +3,8 @@ package tipfleet.blockfile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import tipfleet.ledger.Account;
 import tipfleet.ledger.Address;
 import tipfleet.ledger.Block;
@@ -39,8 +36,8 @@ final class Encoder {
         writeTransactions();
         frames.begin().put(block.ethereum().array());
         int ethereum = frames.end();
-        List<Placed<Address>> accounts =
-                sorted(block.accounts().size(), i -> block.accounts().get(i).address());
+        int[] accounts =
+                KeyOrder.of(block.accounts().stream().map(Account::address).toList(), Address::w0);
         Layout layout = new Layout(
                 block.header(),
                 ethereum,
@@ -76,62 +73,63 @@ final class Encoder {
         }
     }
 
-    private int writeAccountOrder(List<Placed<Address>> accounts) {
+    private int writeAccountOrder(int[] accounts) {
         frames.begin();
-        accounts.forEach(account -> out.putInt(account.index()));
+        Arrays.stream(accounts).forEach(out::putInt);
         return frames.end();
     }
 
-    private int writeAccountTable(List<Placed<Address>> accounts) {
-        TableWriter table = new TableWriter(frames, out, Address.BYTES, accounts.size());
-        for (Placed<Address> placed : accounts) {
-            Account account = block.accounts().get(placed.index());
-            placed.key().write(table.entry(Key.fingerprint(placed.key()))).put((byte) Fields.stateSize(account));
-            Fields.putState(out, account);
+    private int writeAccountTable(int[] accounts) {
+        TableWriter table = new TableWriter(frames, out, Address.BYTES, accounts.length);
+        for (int index : accounts) {
+            Account account = block.accounts().get(index);
+            account.address().write(table.entry(Key.fingerprint(account.address())));
+            Fields.putState(out.put((byte) Fields.stateSize(account)), account);
         }
         return table.finish();
     }
 
     private int writeHistoryTable() {
-        Map<Address, History> byAddress = HashMap.newHashMap(2 * transactions.size());
+        List<Address> parties = new ArrayList<>(2 * transactions.size());
+        int[] partyPositions = new int[2 * transactions.size()];
         for (int i = 0; i < transactions.size(); i++) {
-            Transaction transaction = transactions.get(i);
-            byAddress.computeIfAbsent(transaction.from(), History::new).add(positions[i]);
-            Address to = transaction.to();
-            if (to != null && !to.equals(transaction.from())) {
-                byAddress.computeIfAbsent(to, History::new).add(positions[i]);
+            Address from = transactions.get(i).from();
+            Address to = transactions.get(i).to();
+            partyPositions[parties.size()] = positions[i];
+            parties.add(from);
+            if (to != null && !to.equals(from)) {
+                partyPositions[parties.size()] = positions[i];
+                parties.add(to);
             }
         }
-        List<History> histories = new ArrayList<>(byAddress.values());
-        histories.sort(Comparator.comparing(history -> history.address));
+        int[] order = KeyOrder.of(parties, Address::w0);
+        int[] sortedPositions = Arrays.stream(order).map(i -> partyPositions[i]).toArray();
+        // Where each account's history starts in that order, and where the last one ends.
+        int[] bounds = IntStream.rangeClosed(0, order.length)
+                .filter(i ->
+                        i == 0 || i == order.length || !parties.get(order[i]).equals(parties.get(order[i - 1])))
+                .toArray();
 
-        TableWriter table = new TableWriter(frames, out, BlockIndex.HISTORY_KEY_BYTES, histories.size());
-        for (History history : histories) {
-            for (int to = history.count; to > 0; to -= HistoryRun.LONGEST) {
-                history.address.write(table.entry(Key.fingerprint(history.address)));
-                HistoryRun.write(out, history.positions, Math.max(0, to - HistoryRun.LONGEST), to);
+        TableWriter table = new TableWriter(frames, out, BlockIndex.HISTORY_KEY_BYTES, bounds.length - 1);
+        for (int account = 0; account < bounds.length - 1; account++) {
+            int start = bounds[account];
+            Address address = parties.get(order[start]);
+            for (int end = bounds[account + 1]; end > start; end -= HistoryRun.LONGEST) {
+                address.write(table.entry(Key.fingerprint(address)));
+                HistoryRun.write(out, sortedPositions, Math.max(start, end - HistoryRun.LONGEST), end);
             }
         }
         return table.finish();
     }
 
     private int writeTransactionTable() {
-        TableWriter table = new TableWriter(frames, out, Hash.BYTES, transactions.size());
-        for (Placed<Hash> placed :
-                sorted(transactions.size(), i -> transactions.get(i).hash())) {
-            placed.key().write(table.entry(Key.fingerprint(placed.key())));
-            out.put((byte) Integer.BYTES).putInt(positions[placed.index()]);
+        List<Hash> hashes = transactions.stream().map(Transaction::hash).toList();
+        TableWriter table = new TableWriter(frames, out, Hash.BYTES, hashes.size());
+        for (int index : KeyOrder.of(hashes, Hash::w0)) {
+            hashes.get(index).write(table.entry(Key.fingerprint(hashes.get(index))));
+            out.put((byte) Integer.BYTES).putInt(positions[index]);
         }
         return table.finish();
-    }
-
-    private static <K extends Comparable<K>> List<Placed<K>> sorted(int count, IntFunction<K> key) {
-        List<Placed<K>> keys = new ArrayList<>(count);
-        for (int i = 0; i < count; i++) {
-            keys.add(new Placed<>(key.apply(i), i));
-        }
-        keys.sort(Comparator.comparing(Placed::key));
-        return keys;
     }
 
     /**
@@ -152,25 +150,5 @@ final class Encoder {
             throw new InvalidBlockException("transactions", "the block's file would be over 2 GB");
         }
         return (int) bytes;
-    }
-
-    private record Placed<K>(K key, int index) {}
-
-    /** The positions of one account's transactions, rising. */
-    private static final class History {
-        private final Address address;
-        private int[] positions = new int[2];
-        private int count;
-
-        History(Address address) {
-            this.address = address;
-        }
-
-        void add(int position) {
-            if (count == positions.length) {
-                positions = Arrays.copyOf(positions, 2 * count);
-            }
-            positions[count++] = position;
-        }
     }
 }

@@ -48,12 +48,12 @@ final class Base implements AutoCloseable {
 
     private Base(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage, Resources natives)
             throws RocksDBException {
-        Options options = BaseOptions.create(settings, natives);
+        Options options = BaseOptions.forBase(settings, natives);
         this.db = natives.add(RocksDB.open(options, folder.base().toString()));
         this.files = files;
         this.natives = natives;
         this.onDamage = onDamage;
-        this.writer = new BaseWriter(db, options, folder, settings);
+        this.writer = new BaseWriter(db, BaseOptions.forOneBlock(natives), folder, settings);
         this.readers = new AtomicReferenceArray<>(settings.openFiles() * READERS_PER_OPEN_FILE);
         byte[] stored = db.get(BaseKeys.progress());
         Progress decoded = stored == null ? Progress.NONE : Progress.decode(stored);

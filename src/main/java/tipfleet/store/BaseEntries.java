@@ -14,10 +14,9 @@ import tipfleet.ledger.Hash;
  * only copies. One thread uses it.
  */
 final class BaseEntries {
-    private static final int LONGEST_VALUE = 256;
-
-    private final ByteBuffer key = ByteBuffer.allocateDirect(BaseKeys.LONGEST);
-    private final ByteBuffer value = ByteBuffer.allocateDirect(LONGEST_VALUE);
+    private final DirectEntry scratch = DirectEntry.allocate();
+    private final ByteBuffer key = scratch.key();
+    private final ByteBuffer value = scratch.value();
 
     /** A table file or a write batch. */
     @FunctionalInterface

@@ -27,7 +27,6 @@ final class BaseKeys {
     static final int PREFIX_BYTES = 1 + Address.BYTES;
 
     static final int HISTORY_BYTES = PREFIX_BYTES + Long.BYTES + Integer.BYTES;
-    static final int LONGEST = 1 + Hash.BYTES;
 
     private BaseKeys() {}
 

@@ -1,52 +1,58 @@
 package tipfleet.store;
 
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import tipfleet.node.Resources;
 
 /** How RocksDB is tuned for the base. The measurements are in {@code journal/base-tuning.md}. */
 final class BaseOptions {
-    /** Merges wait when level 0 has this many files, since ingestion ignores RocksDB's own write stalls. */
-    static final int MOST_LEVEL_0_FILES = 40;
+    /** Merges wait at this many sorted runs, since ingestion ignores RocksDB's own write stalls. */
+    static final int MOST_SORTED_RUNS = 24;
+
+    /**
+     * Each sorted run costs every read a filter probe, and each rewrite costs CPU. Merging six or more runs of similar
+     * size keeps about 7 runs for 3 rewrites at 1,000 blocks. Only past 20 runs are unlike ones merged; that setting has
+     * no Java setter, hence the text.
+     */
+    private static final String UNIVERSAL_COMPACTION =
+            "{size_ratio=1;min_merge_width=6;max_size_amplification_percent=400;max_read_amp=20}";
 
     private static final long MIB = 1 << 20;
 
     private BaseOptions() {}
 
-    /** The options and the native objects that they refer to are closed with {@code owner}. */
-    static Options create(StoreSettings settings, Resources owner) {
+    /** For the database. The options, and the native objects that they refer to, are closed with {@code owner}. */
+    static Options forBase(StoreSettings settings, Resources owner) {
         // Index and filter blocks grow with the history, so they are partitioned and live in the bounded cache.
-        BlockBasedTableConfig table = new BlockBasedTableConfig()
-                .setBlockCache(owner.add(new LRUCache(settings.cacheBytes(), 2, false, 0.7)))
-                .setFilterPolicy(owner.add(new BloomFilter(10)))
-                .setWholeKeyFiltering(false)
+        BlockBasedTableConfig table = table(owner)
+                .setBlockCache(owner.add(new HyperClockCache(settings.cacheBytes(), 0, 0, false)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
+                .setMetadataBlockSize(8 * 1024)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
-        CompactionOptionsUniversal compaction = owner.add(new CompactionOptionsUniversal())
-                .setSizeRatio(Integer.getInteger("ratio", 20))
-                .setMinMergeWidth(Integer.getInteger("width", 4))
-                .setMaxSizeAmplificationPercent(Integer.getInteger("amp", 400));
-        return owner.add(new Options())
+        Properties compaction = new Properties();
+        compaction.setProperty("compaction_options_universal", UNIVERSAL_COMPACTION);
+        ColumnFamilyOptions family =
+                owner.add(Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(compaction)));
+        return keys(owner.add(new Options(owner.add(new DBOptions()), family)), table)
                 .setCreateIfMissing(true)
-                .setTableFormatConfig(table)
-                .useCappedPrefixExtractor(BaseKeys.PREFIX_BYTES)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                .setCompactionOptionsUniversal(compaction)
-                .setNumLevels(24)
-                .setLevel0FileNumCompactionTrigger(Integer.getInteger("trigger", 10))
-                .setLevel0SlowdownWritesTrigger(2 * MOST_LEVEL_0_FILES)
-                .setLevel0StopWritesTrigger(2 * MOST_LEVEL_0_FILES)
+                .setNumLevels(MOST_SORTED_RUNS)
+                .setLevel0FileNumCompactionTrigger(10)
+                .setLevel0SlowdownWritesTrigger(2 * MOST_SORTED_RUNS)
+                .setLevel0StopWritesTrigger(2 * MOST_SORTED_RUNS)
                 .setSoftPendingCompactionBytesLimit(0)
                 .setHardPendingCompactionBytesLimit(0)
                 .setTargetFileSizeBase(256 * MIB)
@@ -65,5 +71,22 @@ final class BaseOptions {
                 .setKeepLogFileNum(2)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
+    }
+
+    /** For the table of one block. Its filter and index are small, and quicker to search in one piece. */
+    static Options forOneBlock(Resources owner) {
+        return keys(owner.add(new Options()), table(owner).setNoBlockCache(true));
+    }
+
+    private static BlockBasedTableConfig table(Resources owner) {
+        return new BlockBasedTableConfig()
+                .setFilterPolicy(owner.add(new BloomFilter(10)))
+                .setWholeKeyFiltering(false);
+    }
+
+    private static Options keys(Options options, BlockBasedTableConfig table) {
+        return options.setTableFormatConfig(table)
+                .useCappedPrefixExtractor(BaseKeys.PREFIX_BYTES)
+                .setCompressionType(CompressionType.NO_COMPRESSION);
     }
 }

@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import tipfleet.blockfile.BlockFile;
@@ -15,6 +16,8 @@ import tipfleet.ledger.Hash;
 
 /** The base as it stood after one entry. Later merges do not change it. Any thread that holds a reference may read. */
 final class BaseView implements AutoCloseable {
+    private static final ThreadLocal<DirectEntry> SCRATCH = ThreadLocal.withInitial(DirectEntry::allocate);
+
     private final Base base;
     private final Progress progress;
     private final org.rocksdb.Snapshot snapshot;
@@ -157,7 +160,18 @@ final class BaseView implements AutoCloseable {
     private byte @Nullable [] get(byte[] key) {
         long stamp = base.enter();
         try {
-            return base.db.get(options, key);
+            // RocksDB's JNI signals an absent key with a C++ exception, unless the buffers are direct.
+            DirectEntry scratch = SCRATCH.get();
+            int length = base.db.get(
+                    options,
+                    scratch.key().clear().put(key).flip(),
+                    scratch.value().clear());
+            if (length == RocksDB.NOT_FOUND) {
+                return null;
+            }
+            byte[] value = new byte[length];
+            scratch.value().get(value);
+            return value;
         } catch (RocksDBException e) {
             throw base.failed(e);
         } finally {

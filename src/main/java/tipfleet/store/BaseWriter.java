@@ -52,7 +52,7 @@ final class BaseWriter {
     /** Waits a little for compactions that are behind. Returns false if they still are. */
     boolean awaitCompactions() throws RocksDBException, InterruptedIOException {
         for (int polls = 0; polls < COMPACTION_POLLS; polls++) {
-            if (Integer.parseInt(db.getProperty("rocksdb.num-files-at-level0")) < BaseOptions.MOST_LEVEL_0_FILES) {
+            if (sortedRuns() < BaseOptions.MOST_SORTED_RUNS) {
                 return true;
             }
             try {
@@ -72,6 +72,16 @@ final class BaseWriter {
         } else {
             buffer(entry, index, after);
         }
+    }
+
+    /** Each file of level 0 is a run, and so is each other level that has files. Ingestion fills empty levels first. */
+    private int sortedRuns() throws RocksDBException {
+        int runs = 0;
+        for (int level = 0; level < db.numberLevels(); level++) {
+            int files = Integer.parseInt(db.getProperty("rocksdb.num-files-at-level" + level));
+            runs += level == 0 ? files : Math.min(1, files);
+        }
+        return runs;
     }
 
     private void ingest(Settled entry, BlockIndex index, Progress after) throws IOException, RocksDBException {

@@ -26,19 +26,18 @@ final class BlockFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BlockFiles.class);
 
     private final StoreFolder folder;
-    private final OpenFiles open;
+    private final BlockBytes open;
     private final Runnable onDamage;
     private final Map<Hash, BlockInfo> damaged = new ConcurrentHashMap<>();
 
-    BlockFiles(StoreFolder folder, int openFiles, Runnable onDamage) {
+    BlockFiles(StoreFolder folder, StoreSettings settings, Runnable onDamage) {
         this.folder = folder;
-        this.open = new OpenFiles(folder, openFiles);
+        this.open = new BlockBytes(folder, settings);
         this.onDamage = onDamage;
     }
 
     BlockFile reader(BlockInfo block) {
-        Hash hash = block.hash();
-        return new BlockFile(block, (position, into) -> open.read(hash, position, into));
+        return new BlockFile(block, open.of(block));
     }
 
     IndexedBlock index(BlockInfo block) throws IOException {

@@ -37,7 +37,7 @@ public final class BlockStore implements AutoCloseable {
         this.resources = resources;
         folder.prepare();
         log = resources.add(SettledLog.open(folder));
-        files = resources.add(new BlockFiles(folder, settings.openFiles(), onDamage));
+        files = resources.add(new BlockFiles(folder, settings, onDamage));
         files.loadMissing();
         shelf = new Shelf(files);
         settler = resources.add(new Settler(folder, settings, files, shelf, log, onDamage));

@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import tipfleet.blockfile.ByteSource;
 import tipfleet.ledger.Hash;
 
 /**
@@ -18,81 +16,87 @@ import tipfleet.ledger.Hash;
  * nobody counts references. The one opened longest ago goes first: opening a busy file again costs only microseconds.
  */
 final class OpenFiles implements AutoCloseable {
-    private final StoreFolder folder;
+    private final Opener opener;
     private final int limit;
-    private final Map<Hash, FileChannel> channels = new ConcurrentHashMap<>();
-    private final Queue<Map.Entry<Hash, FileChannel>> byAge = new ConcurrentLinkedQueue<>();
+
+    /** Whoever takes a file out of this map closes it. */
+    private final Map<Hash, OpenFile> files = new ConcurrentHashMap<>();
+
+    private final Queue<Map.Entry<Hash, OpenFile>> byAge = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queued = new AtomicInteger();
 
-    OpenFiles(StoreFolder folder, int limit) {
-        this.folder = folder;
+    OpenFiles(Opener opener, int limit) {
+        this.opener = opener;
         this.limit = limit;
+    }
+
+    @FunctionalInterface
+    interface Opener {
+        OpenFile open(Hash block) throws IOException;
     }
 
     void read(Hash block, long position, byte[] into) throws IOException {
         while (true) {
-            FileChannel channel = channel(block);
+            OpenFile file = get(block);
             try {
-                ByteSource.of(channel).read(position, into);
+                file.read(position, into);
                 return;
             } catch (ClosedByInterruptException e) {
                 throw e;
             } catch (ClosedChannelException e) {
-                channels.remove(block, channel);
+                drop(block, file);
             }
         }
     }
 
     /** Makes the next read open the block's path again. Call it after replacing or deleting the file. */
     void forget(Hash block) throws IOException {
-        FileChannel channel = channels.remove(block);
-        if (channel != null) {
-            channel.close();
+        OpenFile file = files.remove(block);
+        if (file != null) {
+            file.close();
         }
     }
 
     @Override
     public void close() throws IOException {
-        for (Hash block : channels.keySet()) {
+        for (Hash block : files.keySet()) {
             forget(block);
         }
     }
 
-    private FileChannel channel(Hash block) throws IOException {
-        FileChannel channel = channels.get(block);
-        if (channel != null) {
-            return channel;
+    private OpenFile get(Hash block) throws IOException {
+        OpenFile file = files.get(block);
+        if (file != null) {
+            return file;
         }
         try {
             // Opening inside the map's lock orders it against forget, so a replaced file is never cached.
-            channel = channels.computeIfAbsent(block, this::open);
+            file = files.computeIfAbsent(block, this::open);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
-        while (queued.get() > limit && closeOldest()) {
+        Map.Entry<Hash, OpenFile> oldest = queued.get() > limit ? byAge.poll() : null;
+        if (oldest != null) {
             queued.decrementAndGet();
+            drop(oldest.getKey(), oldest.getValue());
         }
-        return channel;
+        return file;
     }
 
-    private FileChannel open(Hash block) {
+    private OpenFile open(Hash block) {
         try {
-            FileChannel channel = FileChannel.open(folder.block(block));
-            byAge.add(Map.entry(block, channel));
+            OpenFile file = opener.open(block);
+            byAge.add(Map.entry(block, file));
             queued.incrementAndGet();
-            return channel;
+            return file;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private boolean closeOldest() throws IOException {
-        Map.Entry<Hash, FileChannel> oldest = byAge.poll();
-        if (oldest == null) {
-            return false;
+    private void drop(Hash block, OpenFile file) throws IOException {
+        if (files.remove(block, file)) {
+            file.close();
         }
-        channels.remove(oldest.getKey(), oldest.getValue());
-        oldest.getValue().close();
-        return true;
     }
 }

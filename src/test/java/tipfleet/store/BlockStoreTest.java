@@ -120,6 +120,7 @@ class BlockStoreTest {
     @Test
     void anInterruptedReaderHarmsNobodyElse() throws IOException {
         Stores.add(store, first);
+        Stores.add(store, names.block(1000, Stores.ORIGIN, 1)); // The first block is now too old to be mapped.
         try (Snapshot snapshot = store.pin(first.hash(), 0)) {
             Thread.currentThread().interrupt();
             assertThatThrownBy(() -> snapshot.transactions(first.header(), 0, 5))

@@ -14,7 +14,7 @@ import tipfleet.synthetic.Derived;
 import tipfleet.synthetic.LedgerSettings;
 import tipfleet.synthetic.Popularity;
 
-/** Times each kind of read on one thread. Every round draws new keys, so no figure rests on repeating them. */
+/** The CPU time of each kind of read. Every round draws new keys, so no figure rests on repeating them. */
 final class ReadBenchmark {
     private static final int KEYS = 30_000;
     private static final int WARM_UP_ROUNDS = 3;
@@ -75,11 +75,11 @@ final class ReadBenchmark {
             List<K> keys = Stream.generate(draw).limit(KEYS).toList();
             items = 0;
             allocated = -ProcessUse.threadAllocatedBytes();
-            long start = System.nanoTime();
+            long start = ProcessUse.threadCpuNanos();
             for (K key : keys) {
                 items += read.applyAsInt(key);
             }
-            micros[Math.max(0, round)] = (System.nanoTime() - start) / 1e3 / KEYS;
+            micros[Math.max(0, round)] = (ProcessUse.threadCpuNanos() - start) / 1e3 / KEYS;
             allocated += ProcessUse.threadAllocatedBytes();
         }
         Arrays.sort(micros);

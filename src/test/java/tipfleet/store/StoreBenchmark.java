@@ -45,7 +45,7 @@ final class StoreBenchmark implements Callable<Integer> {
     @Option(names = "--reads", description = "Time only the reads whose names match this pattern.")
     private Pattern reads = Pattern.compile("");
 
-    @Option(names = "--rebuild", description = "Finally wipe the base, and time its rebuild from the block files.")
+    @Option(names = "--rebuild", description = "First wipe the base, and time its rebuild from the block files.")
     private boolean rebuild;
 
     public static void main(String[] args) {
@@ -61,6 +61,15 @@ final class StoreBenchmark implements Callable<Integer> {
                 fill(store, new SyntheticLedger(ledger));
             }
         }
+        if (rebuild) {
+            StoreFolder.deleteTree(StoreFolder.in(directory).base());
+            long start = System.nanoTime();
+            try (BlockStore store = open()) {
+                System.out.printf(
+                        "rebuild of %d blocks: %.1f s%n", store.settledCount(), (System.nanoTime() - start) / 1e9);
+                awaitCompactions();
+            }
+        }
         long start = System.nanoTime();
         try (BlockStore store = open()) {
             System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
@@ -70,14 +79,6 @@ final class StoreBenchmark implements Callable<Integer> {
                 new ReadBenchmark(snapshot, ledger, Math.min(keepBodies, tip.height()), reads).run();
             }
             System.out.println("after reading: " + ProcessUse.describe());
-        }
-        if (rebuild) {
-            StoreFolder.deleteTree(StoreFolder.in(directory).base());
-            start = System.nanoTime();
-            try (BlockStore store = open()) {
-                System.out.printf(
-                        "rebuild of %d blocks: %.1f s%n", store.settledCount(), (System.nanoTime() - start) / 1e9);
-            }
         }
         return 0;
     }
