@@ -84,6 +84,7 @@ final class Conditions {
             long replicas = impaired(NodeRole.REPLICA, moment, _ -> true);
             return quorumInDoubt(moment)
                     || impaired(NodeRole.FEED, moment, _ -> true) > 0
+                    || faulty(NodeRole.LEDGER, moment)
                     || replicas * 2 > log.replicas()
                     || log.replicas() - replicas < Math.min(DURABLE_COPIES, log.replicas());
         });
@@ -117,6 +118,10 @@ final class Conditions {
                 .flatMap(fault -> fault.nodes(NodeRole.COORDINATOR).stream())
                 .distinct()
                 .toList();
+    }
+
+    private boolean faulty(NodeRole role, long moment) {
+        return active(moment).anyMatch(fault -> !fault.nodes(role).isEmpty());
     }
 
     private boolean halted(String node, long moment) {

@@ -3,6 +3,7 @@ package tipfleet.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import tipfleet.check.LedgerHistory.Published;
 import tipfleet.record.Fault;
 import tipfleet.record.FaultKind;
@@ -18,8 +19,9 @@ import tipfleet.record.NodeRole;
  */
 final class ProgressCheck {
     private final Run run;
-    private final List<Published> accepted;
+    private final List<Published> blocks;
     private final List<Period> mayWait;
+    private final long usualPosting;
     private final long usualLag;
     private final Violations violations = new Violations();
     private final List<String> findings = new ArrayList<>();
@@ -27,15 +29,25 @@ final class ProgressCheck {
     private ProgressCheck(Run run, Conditions conditions) {
         this.run = run;
         mayWait = conditions.tipMayWait();
-        accepted = run.ledger().blocks().stream()
-                .filter(block -> block.accepted() < run.watched().end())
+        blocks = run.ledger().blocks().stream()
+                .filter(block -> block.offered() < run.watched().end())
                 .toList();
-        long[] lags = accepted.stream()
+        usualPosting = median(block -> block.accepted() - block.offered());
+        usualLag = median(block -> Math.max(0, run.reached(block) - block.accepted()));
+    }
+
+    private long median(ToLongFunction<Published> measure) {
+        long[] values = blocks.stream()
                 .filter(block -> run.watched().contains(block.accepted()) && run.reached(block) != Fault.NEVER)
-                .mapToLong(block -> Math.max(0, run.reached(block) - block.accepted()))
+                .mapToLong(measure)
                 .sorted()
                 .toArray();
-        usualLag = lags.length == 0 ? 0 : lags[lags.length / 2];
+        return values.length == 0 ? 0 : values[values.length / 2];
+    }
+
+    /** When the feed accepted the block, or usually would have: a fleet must not gain time by being slow to accept. */
+    private long arrived(Published block) {
+        return Math.min(block.accepted(), block.offered() + usualPosting);
     }
 
     static Verdict judge(Run run, Conditions conditions) {
@@ -43,8 +55,8 @@ final class ProgressCheck {
     }
 
     private Verdict judge() {
-        if (accepted.isEmpty()) {
-            findings.add("the record has no accepted block; the publisher must keep a record too");
+        if (blocks.isEmpty()) {
+            findings.add("the record has no published block; the publisher must keep a record too");
             return Verdict.of(Verdict.Promise.P4, false, findings, violations);
         }
         checkHolds();
@@ -65,44 +77,44 @@ final class ProgressCheck {
     private void checkHolds() {
         long longest = 0;
         long lastMove = run.watched().start();
-        for (Published block : accepted) {
+        for (Published block : blocks) {
             long reached = seenOrEnd(block);
-            Period hold = new Period(Math.max(lastMove, block.accepted()), reached).longestOutside(mayWait);
+            Period hold = new Period(Math.max(lastMove, arrived(block)), reached).longestOutside(mayWait);
             longest = Math.max(longest, hold.length());
             if (hold.length() > Limits.CATCH_UP + run.clockSlack()) {
                 violations.add(
-                        "the tip stood still for %s from %s, although %s was accepted at %s",
+                        "the tip stood still for %s from %s, although %s was published at %s",
                         Times.span(hold.length()),
                         Times.moment(hold.start()),
                         block.name(),
-                        Times.moment(block.accepted()));
+                        Times.moment(block.offered()));
             }
             lastMove = Math.max(lastMove, reached);
         }
         findings.add("%,d blocks with a median lag of %s; the tip's longest wait with no excuse was %s"
-                .formatted(accepted.size(), Times.span(usualLag), Times.span(longest)));
+                .formatted(blocks.size(), Times.span(usualLag), Times.span(longest)));
     }
 
     /** Times one fault, and says whether the run allowed that. */
     private boolean time(Fault fault) {
         String subject = Times.moment(fault.startMicros()) + " " + fault;
-        Optional<Published> missed = accepted.stream()
+        Optional<Published> missed = blocks.stream()
                 .filter(block -> block.offered() > fault.startMicros() + run.clockSlack())
                 .findFirst();
-        if (missed.isEmpty() || missed.get().accepted() > fault.endMicros()) {
+        if (missed.isEmpty() || arrived(missed.get()) > fault.endMicros()) {
             findings.add(subject + ": not timed, as no block was published during it");
             return false;
         }
         // A stuck replica's time runs from when most others hold a block that it lacks.
-        long start = fault.kind() == FaultKind.STALL ? missed.get().accepted() + usualLag : fault.startMicros();
-        long releaseBy = Math.max(start + Limits.RELEASE, missed.get().accepted() + Limits.IMPORT);
+        long start = fault.kind() == FaultKind.STALL ? arrived(missed.get()) + usualLag : fault.startMicros();
+        long releaseBy = Math.max(start + Limits.RELEASE, arrived(missed.get()) + Limits.IMPORT);
         long catchUpBy = Math.max(start + Limits.CATCH_UP, releaseBy);
         if (new Period(start, catchUpBy).overlapsAny(mayWait) || !run.watched().contains(start)) {
             findings.add(subject + ": not timed, as the tip was allowed to wait");
             return false;
         }
-        Published newest = accepted.reversed().stream()
-                .filter(block -> block.accepted() <= catchUpBy - Limits.IMPORT)
+        Published newest = blocks.reversed().stream()
+                .filter(block -> arrived(block) <= catchUpBy - Limits.IMPORT)
                 .findFirst()
                 .orElseThrow();
         long released = seenOrEnd(missed.get());
@@ -120,8 +132,8 @@ final class ProgressCheck {
 
     /** When the tip had every block that, at the usual lag, it would have had on being let go. */
     private long caughtUp(long released) {
-        return accepted.stream()
-                .filter(block -> block.accepted() + usualLag <= released)
+        return blocks.stream()
+                .filter(block -> arrived(block) + usualLag <= released)
                 .mapToLong(this::seenOrEnd)
                 .reduce(released, Math::max);
     }

@@ -39,7 +39,7 @@ final class RefusalCheck {
         findings.add(
                 codes.isEmpty()
                         ? "no refusals"
-                        : "refusals %s; the slowest took %s".formatted(codes, Times.span(slowest)));
+                        : "refusals %s; the slowest, pauses included, took %s".formatted(codes, Times.span(slowest)));
         if (cutOffs > 0) {
             findings.add(
                     "%d times a replica was cut off; the last request that one answered was sent %s after the cut (%s)"

@@ -10,8 +10,6 @@ import tipfleet.record.NodeRole;
 
 /** A fleet that refused everything would keep P1 to P3. This check is the one that it fails. */
 final class ServiceCheck {
-    /** A request that fails may have spent this long on retries, so what failed it lies that far back. */
-    private static final long RETRYING = Times.SECOND;
 
     private ServiceCheck() {}
 
@@ -69,11 +67,11 @@ final class ServiceCheck {
         return longest;
     }
 
-    /** Returns how many requests failed with an excuse. */
+    /** A failure is excused if the fleet could not be asked for part of the request's life. Returns how many were. */
     private static long checkFailures(Run run, List<Period> mayFail, Violations violations) {
         long excused = 0;
         for (Slice slice : run.slices()) {
-            if (new Period(slice.start() - RETRYING, slice.period().end()).overlapsAny(mayFail)) {
+            if (new Period(slice.lastFailedDue(), slice.period().end()).overlapsAny(mayFail)) {
                 excused += slice.failed();
             } else if (slice.failed() > 0) {
                 violations.add(

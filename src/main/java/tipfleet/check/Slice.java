@@ -10,9 +10,17 @@ import tipfleet.record.Reply;
  *
  * @param unanswered attempts with no response, or a malformed one
  * @param failed requests whose client gave up
+ * @param lastFailedDue when the latest of those was scheduled
  * @param waits how many requests were answered after each {@link #waitBucket} of waiting, retries included
  */
-record Slice(long start, long answered, long refused, long unanswered, long failed, Map<Integer, Long> waits) {
+record Slice(
+        long start,
+        long answered,
+        long refused,
+        long unanswered,
+        long failed,
+        long lastFailedDue,
+        Map<Integer, Long> waits) {
     static final long LENGTH = 250 * Times.MILLISECOND;
 
     /** Each bucket is 19% wider than the last. */
@@ -31,6 +39,7 @@ record Slice(long start, long answered, long refused, long unanswered, long fail
                 refused + other.refused,
                 unanswered + other.unanswered,
                 failed + other.failed,
+                Math.max(lastFailedDue, other.lastFailedDue),
                 allWaits);
     }
 
@@ -57,6 +66,7 @@ record Slice(long start, long answered, long refused, long unanswered, long fail
         private long refused;
         private long unanswered;
         private long failed;
+        private long lastFailedDue;
 
         void add(Attempt attempt) {
             if (attempt.reply() instanceof Reply.Answer) {
@@ -71,11 +81,12 @@ record Slice(long start, long answered, long refused, long unanswered, long fail
             }
             if (attempt.last()) {
                 failed++;
+                lastFailedDue = Math.max(lastFailedDue, attempt.dueMicros());
             }
         }
 
         Slice build(long start) {
-            return new Slice(start, answered, refused, unanswered, failed, waits);
+            return new Slice(start, answered, refused, unanswered, failed, lastFailedDue, waits);
         }
     }
 }

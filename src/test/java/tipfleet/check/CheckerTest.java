@@ -210,6 +210,11 @@ class CheckerTest {
     }
 
     @Test
+    void aFeedThatStopsAcceptingBlocksHidesNoHeldTip() throws IOException {
+        assertBroken(run.acceptingOnly(80).check((_, s) -> rightAnswer(Math.min(s, 20))), "the tip stood still", P4);
+    }
+
+    @Test
     void aFleetThatComesBackWithItsTipKeepsP5() throws IOException {
         assertKept(powerLossComingBackAt(19.99), P5);
     }

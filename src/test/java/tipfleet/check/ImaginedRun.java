@@ -43,6 +43,7 @@ final class ImaginedRun {
     private String tipRead = "lease";
     private long secondHostAhead;
     private long clockError;
+    private int blocksAccepted = Integer.MAX_VALUE;
     private UnaryOperator<Attempt> adjust = UnaryOperator.identity();
 
     ImaginedRun(Path directory) {
@@ -64,6 +65,11 @@ final class ImaginedRun {
     /** Adds a line to the fault log. */
     ImaginedRun at(double second, String what) {
         faults.add("%d.%06d %s".formatted(START / SECOND + (long) second, Math.round(second % 1 * SECOND), what));
+        return this;
+    }
+
+    ImaginedRun acceptingOnly(int blocks) {
+        blocksAccepted = blocks;
         return this;
     }
 
@@ -103,7 +109,9 @@ final class ImaginedRun {
             for (int block = 0; block * INTERVAL < LENGTH; block++) {
                 Hash parent = name(block == FORK ? FORK_PARENT : block - 1).hash();
                 for (Publication.Stage stage : Publication.Stage.values()) {
-                    first.write(new Publication(name(block), parent, stage, START + block * INTERVAL));
+                    if (stage == Publication.Stage.OFFERED || block < blocksAccepted) {
+                        first.write(new Publication(name(block), parent, stage, START + block * INTERVAL));
+                    }
                 }
             }
             for (int turn = 0; turn * 10L * MILLISECOND < LENGTH; turn++) {

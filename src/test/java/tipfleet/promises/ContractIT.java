@@ -112,12 +112,34 @@ class ContractIT {
     void conflictsAreNamedAndTheFleetServesOn() {
         assertConflict(ledger.after(ledger.after(tip)), "unknown_parent");
         assertConflict(changed(tip, json -> json.put("time", 1)), "conflicting_block");
-        assertConflict(ledger.after(tip.ancestor(FORK_WINDOW + 1)), "fork_too_deep");
 
         Block oldest = tip.chain().toList().getLast();
         assertConflict(changed(oldest, json -> json.put("time", 1)), "conflicting_block");
         fleet.publish(oldest);
         assertThat(query("/v1/tip").at("/data/hash")).isEqualTo(tip.hash());
+    }
+
+    @Test
+    void aForkPastTheWindowRaisesAnAlarmAndCanGoOnInANewFleet(@TempDir Path directory) throws Exception {
+        Block common = tip.ancestor(FORK_WINDOW + 1);
+        Block fork = ledger.after(common);
+        assertConflict(fork, "fork_too_deep");
+        fleet.awaitView("coordinator-0", view -> view.path("alarms").toString().contains("fork"));
+        assertThat(query("/v1/tip").at("/data/hash")).isEqualTo(tip.hash());
+
+        Path chain = Files.writeString(
+                directory.resolve("chain.json"),
+                fleet.export("--chain", common.hash()).out());
+        try (var next =
+                new UpFleet(directory.resolve("next"), "--replicas", 1, "--coordinators", 1, "--ledger", "none")) {
+            Launcher.Result published = Launcher.run("publish", "--dir", next.directory(), chain);
+            assertThat(published.status()).as(published.err()).isZero();
+            next.publishAndAwaitTip(fork);
+
+            Question history = Question.history(address(0), 100);
+            assertThat(history.problemWith(next.query("replica-0", history.path()), fork))
+                    .isEmpty();
+        }
     }
 
     @Test
