@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record StateFile(List<Account> accounts, Hash root) {
     /** They all travel in the first block, which must stay well inside the feed's limit on a request. */
-    static final int MAX_ACCOUNTS = 2_000_000;
+    static final int MAX_ACCOUNTS = 1_000_000;
 
     private static final Pattern NUMBER = Pattern.compile("0[xX]\\p{XDigit}{0,64}|\\d{1,78}");
     private static final Pattern WORD = Pattern.compile("\\p{XDigit}{0,64}");

@@ -4,7 +4,6 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import tipfleet.ethereum.Quantity;
+import tipfleet.fleet.Child;
 import tipfleet.fleet.FreePorts;
 import tipfleet.ledger.Address;
 import tools.jackson.databind.JsonNode;
@@ -35,7 +35,7 @@ final class Anvil implements AutoCloseable {
     Anvil(Path folder, String... options) throws IOException {
         int port = FreePorts.findRange(1);
         List<String> command = new ArrayList<>(
-                List.of(program().toString(), "--no-mining", "--silent", "--port", Integer.toString(port)));
+                List.of(Programs.anvil().toString(), "--no-mining", "--silent", "--port", Integer.toString(port)));
         command.addAll(List.of("--cache-path", folder.resolve("anvil-" + port).toString()));
         command.addAll(List.of(options));
         child = Child.start(folder, new ProcessBuilder(command));
@@ -114,14 +114,5 @@ final class Anvil implements AutoCloseable {
         }
         addresses.add(target);
         transactions.add(call("eth_sendTransaction", transaction).stringValue());
-    }
-
-    /** The program itself: npm's launcher would leave it running when killed. */
-    private static Path program() throws IOException {
-        try (var packages = Files.newDirectoryStream(Child.WALLETS.resolve("node_modules/@foundry-rs"), "anvil-*")) {
-            return packages.iterator().next().resolve("bin/anvil");
-        } catch (IOException e) {
-            throw new IOException("anvil is missing: run `npm ci --ignore-scripts` in " + Child.WALLETS, e);
-        }
     }
 }

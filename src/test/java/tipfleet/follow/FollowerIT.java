@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ethereum.Quantity;
+import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
@@ -158,7 +159,8 @@ class FollowerIT {
             proxy.script = forwardTo(wrong.getKey());
             await().atMost(Child.PATIENCE).until(() -> follower.output().contains(wrong.getValue()));
         }
-        assertThat(closeLater(Child.follower(fleet, otherId.url)).awaitExit(2)).contains("is on chain 7");
+        assertThat(closeLater(Programs.follower(fleet, otherId.url)).awaitExit(2))
+                .contains("is on chain 7");
         assertThat(feed.ledger().head().hash()).isEqualTo(head);
 
         proxy.script = forwardTo(anvil);
@@ -273,7 +275,7 @@ class FollowerIT {
     }
 
     private Child follow(String... options) throws IOException {
-        return closeLater(Child.follower(fleet, proxy.url(), options));
+        return closeLater(Programs.follower(fleet, proxy.url(), options));
     }
 
     private static BiFunction<String, JsonNode, JsonNode> forwardTo(Anvil node) {

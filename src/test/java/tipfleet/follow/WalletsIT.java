@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
 import tipfleet.fleet.Installation;
 import tipfleet.fleet.LocalFleet;
@@ -29,14 +30,14 @@ class WalletsIT {
     void noPaymentVanishesUnlessItsBlockWasAbandoned() throws Exception {
         try (Anvil anvil = new Anvil(folder);
                 LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1));
-                Child follower = Child.follower(fleet, anvil.url);
+                Child follower = Programs.follower(fleet, anvil.url);
                 Child balancer = haproxy(fleet)) {
             URI rpc = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort() + "/rpc");
             List<LocalNode> replicas = fleet.nodes(Role.REPLICA);
             replicas.forEach(replica -> awaitAnswer(replica.url().resolve("/rpc")));
             awaitAnswer(rpc);
 
-            String program = Child.WALLETS.resolve("target/main.js").toString();
+            String program = Programs.WALLETS.resolve("target/main.js").toString();
             try (Child wallets =
                     Child.start(folder, new ProcessBuilder("node", program, anvil.url.toString(), rpc.toString()))) {
                 await().atMost(Child.PATIENCE)

@@ -1,0 +1,100 @@
+# Prometheus alert rules for one fleet, whose scrape jobs are named tipfleet-*. docs/operations.md says what to do
+# about each. Only the leader knows the replicas' states, so those rules take the maximum over the coordinators.
+groups:
+  - name: tipfleet
+    interval: 5s
+    rules:
+      - alert: TipfleetNoQuorum
+        # A coordinator that is down exports nothing, so no series at all must count as no leader.
+        expr: absent(tipfleet_coordinator_is_leader == 1)
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: The coordinator has no leader, so every replica refuses queries.
+
+      - alert: TipfleetQuorumAtRisk
+        expr: max(tipfleet_coordinator_voters) < max(tipfleet_coordinator_seats)
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Only {{ $value }} of the coordinator's nodes can vote.
+
+      - alert: TipfleetTipOld
+        # A quiet ledger looks the same. Keep the limit at several block intervals.
+        expr: min(tipfleet_fleet_tip_age_seconds) > 60
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: The tip has not moved for {{ $value | humanizeDuration }}.
+
+      - alert: TipfleetTipHeld
+        # Stragglers are benched within 3 s, so a longer wait will not mend itself.
+        expr: max(tipfleet_fleet_tip_wait_seconds) > 10
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: A newer block has waited {{ $value | humanizeDuration }} to become the tip.
+
+      - alert: TipfleetReplicaHoldsTipBack
+        # Some replica is the last to import every block, so only one that nearly always is gets named.
+        expr: max by (replica) (count_over_time(tipfleet_fleet_holding_tip_back[1m]) / on (job, instance) group_left count_over_time(up[1m])) > 0.8
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: The tip keeps waiting for {{ $labels.replica }}.
+
+      - alert: TipfleetReplicasBenched
+        expr: max(tipfleet_fleet_replicas{state="benched"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas import too slowly to serve."
+
+      - alert: TipfleetForkTooDeep
+        expr: max(tipfleet_fleet_fork_too_deep) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The ledger forked below the final height, and the fleet still serves the old branch.
+
+      - alert: TipfleetRefusing
+        expr: sum by (reason) (rate(tipfleet_query_refusals_total[1m])) / scalar(sum(rate(tipfleet_query_responses_total[1m]))) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are refused as {{ $labels.reason }}."
+
+      - alert: TipfleetRetainedBytesHigh
+        # Nine tenths of the default --retained-bytes.
+        expr: tipfleet_retained_bytes > 9e8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} retains {{ $value | humanize }}B of blocks that are not final."
+
+      - alert: TipfleetDiskFilling
+        expr: predict_linear(tipfleet_disk_free_bytes[1h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.instance }} will be full within a day.
+
+      - alert: TipfleetDiskLow
+        expr: tipfleet_disk_free_bytes < 5e9
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize }}B of disk left."
+
+      - alert: TipfleetReplicaTrouble
+        expr: tipfleet_replica_import_trouble == 1 or tipfleet_replica_damaged_blocks > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot import or repair its blocks."
+
+      - alert: TipfleetNodeDown
+        expr: up{job=~"tipfleet-.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."

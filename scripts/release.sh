@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Builds target/tipfleet-VERSION.tar.gz, which runs wherever it is unpacked, and prints its path.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+# shellcheck source=scripts/find-jdk.sh
+source scripts/find-jdk.sh
+
+# Clean, so that no library of an older build is left in target/lib.
+./mvnw -q -B -Dquick -Dmaven.test.skip clean package >&2
+name=tipfleet-$(sed -n 's/^version=//p' target/maven-archiver/pom.properties)
+
+mkdir -p "target/$name/scripts"
+cp -R tipfleet target/tipfleet.jar target/lib etc docs ./*.md "target/$name"
+cp scripts/find-jdk.sh "target/$name/scripts"
+tar -C target --owner=0 --group=0 --mode=u+rw,go=u,go-w -czf "target/$name.tar.gz" "$name"
+rm -r "target/$name"
+echo "$PWD/target/$name.tar.gz"

@@ -1,0 +1,72 @@
+# For `promtool test rules`. Each story lists all the alerts that fire, so it also shows which must not.
+rule_files: [../../../etc/alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: a healthy fleet, where replicas take turns at being last
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tipfleet-control",instance="c0"}', values: 1x120}
+      - {series: 'tipfleet_coordinator_is_leader{instance="c0"}', values: 1x120}
+      - {series: 'tipfleet_coordinator_is_leader{instance="c1"}', values: 0x120}
+      - {series: 'tipfleet_coordinator_voters{instance="c0"}', values: 3x120}
+      - {series: 'tipfleet_coordinator_seats{instance="c0"}', values: 3x120}
+      - {series: 'tipfleet_fleet_tip_age_seconds{instance="c0"}', values: 1x120}
+      - {series: 'tipfleet_fleet_holding_tip_back{job="tipfleet-control",instance="c0",replica="r1"}', values: _x110 1 stale 1 stale 1 1 stale 1 stale 1}
+      - {series: 'tipfleet_query_responses_total{instance="r1"}', values: 0+1000x120}
+      - {series: 'tipfleet_query_refusals_total{instance="r1",reason="overloaded"}', values: 0+1x120}
+      - {series: 'tipfleet_disk_free_bytes{instance="r1"}', values: 1e12-1e3x120}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+
+  - name: every coordinator is down
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tipfleet-control",instance="c0"}', values: 0x120}
+    promql_expr_test:
+      - expr: &firing count by (alertname, replica, reason) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TipfleetNoQuorum"}', value: 1}
+          - {labels: '{alertname="TipfleetNodeDown"}', value: 1}
+
+  - name: disks fill and hold the tip
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tipfleet-control",instance="c0"}', values: 1x480}
+      - {series: 'tipfleet_coordinator_is_leader{instance="c0"}', values: 1x480}
+      - {series: 'tipfleet_fleet_tip_age_seconds{instance="c0"}', values: 0+5x480}
+      - {series: 'tipfleet_fleet_tip_wait_seconds{instance="c0"}', values: 0+5x480}
+      - {series: 'tipfleet_fleet_holding_tip_back{job="tipfleet-control",instance="c0",replica="r1"}', values: 1x480}
+      - {series: 'tipfleet_fleet_replicas{instance="c0",state="benched"}', values: 2x480}
+      - {series: 'tipfleet_disk_free_bytes{instance="r1"}', values: 5e9-1e7x480}
+      - {series: 'tipfleet_replica_import_trouble{instance="r1"}', values: 1x480}
+      - {series: 'tipfleet_retained_bytes{instance="r2"}', values: 1e9x480}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TipfleetTipOld"}', value: 1}
+          - {labels: '{alertname="TipfleetTipHeld"}', value: 1}
+          - {labels: '{alertname="TipfleetReplicaHoldsTipBack",replica="r1"}', value: 1}
+          - {labels: '{alertname="TipfleetReplicasBenched"}', value: 1}
+          - {labels: '{alertname="TipfleetDiskFilling"}', value: 1}
+          - {labels: '{alertname="TipfleetDiskLow"}', value: 1}
+          - {labels: '{alertname="TipfleetReplicaTrouble"}', value: 1}
+          - {labels: '{alertname="TipfleetRetainedBytesHigh"}', value: 1}
+
+  - name: a node short, overloaded and on a dead branch
+    interval: 5s
+    input_series:
+      - {series: 'tipfleet_coordinator_is_leader{instance="c0"}', values: 1x120}
+      - {series: 'tipfleet_coordinator_voters{instance="c0"}', values: 2x120}
+      - {series: 'tipfleet_coordinator_seats{instance="c0"}', values: 3x120}
+      - {series: 'tipfleet_fleet_fork_too_deep{instance="c0"}', values: 1x120}
+      - {series: 'tipfleet_query_responses_total{instance="r1"}', values: 0+1000x120}
+      - {series: 'tipfleet_query_refusals_total{instance="r1",reason="overloaded"}', values: 0+50x120}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TipfleetQuorumAtRisk"}', value: 1}
+          - {labels: '{alertname="TipfleetForkTooDeep"}', value: 1}
+          - {labels: '{alertname="TipfleetRefusing",reason="overloaded"}', value: 1}
