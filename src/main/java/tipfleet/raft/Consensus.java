@@ -37,6 +37,7 @@ final class Consensus implements Transport, StateMachine {
     private final RaftNode node;
     private final Scheduler thread;
     private final Courtesy courtesy = new Courtesy();
+    private final Heartbeats heartbeats = new Heartbeats();
     private @Nullable Batch termOpener;
     private @Nullable Leadership leadership;
 
@@ -123,8 +124,10 @@ final class Consensus implements Transport, StateMachine {
         try {
             log.syncTerm();
             PeerMessage.Raft outgoing = Translation.toWire(message);
-            if (courtesy.allows(outgoing, thread.nanos(), log.syncNanos())) {
-                postbox.send(((Seat) target).id(), outgoing);
+            String peer = ((Seat) target).id();
+            long now = thread.nanos();
+            if (courtesy.allows(outgoing, now, log.syncNanos()) && !heartbeats.isRepeat(peer, outgoing, now)) {
+                postbox.send(peer, outgoing);
             }
         } catch (IOException e) {
             // MicroRaft would log an exception from here and carry on.
