@@ -5,16 +5,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import tipfleet.node.SetupException;
 
 /** One replica as one client thread sees it, with that thread's connections to it. */
 final class Target {
     /** Beyond this, requests wait in the client, as they would in a balancer. Their wait counts all the same. */
-    private static final int MAX_CONNECTIONS = 256;
+    private static final int MAX_CONNECTIONS = 1024;
 
     private static final int HTTP_PORT = 80;
 
@@ -22,7 +23,7 @@ final class Target {
     private final InetSocketAddress address;
     private final byte[] requestEnding;
     private final Function<Target, Connection> connector;
-    private final List<Connection> open = new ArrayList<>();
+    private final Set<Connection> open = new LinkedHashSet<>();
     private final Deque<Connection> idle = new ArrayDeque<>();
 
     boolean inRotation;

@@ -1,34 +1,34 @@
 package tipfleet.synthetic;
 
-/** One block's payments, a column for each field: 25 bytes a payment. Only the generator adds rows. */
+/**
+ * One block's payments, packed row by row so that reading one costs a single cache miss: 24 bytes a payment. Only the
+ * generator adds rows.
+ */
 public final class Payments {
     /** In place of a recipient: the payment creates a contract. */
     public static final int NOBODY = -1;
 
-    private final long[] ids;
-    private final int[] senders;
-    private final int[] recipients;
-    private final int[] values;
-    private final int[] nonces;
-    private final boolean[] successes;
+    private static final int ID = 0;
+    private static final int SENDER_AND_RECIPIENT = 1;
+    /** The value is never negative, which leaves the sign bit to say that the payment failed. */
+    private static final int VALUE_AND_NONCE = 2;
+
+    private static final int WORDS = 3;
+
+    private final long[] words;
     private int size;
 
     Payments(int capacity) {
-        ids = new long[capacity];
-        senders = new int[capacity];
-        recipients = new int[capacity];
-        values = new int[capacity];
-        nonces = new int[capacity];
-        successes = new boolean[capacity];
+        words = new long[WORDS * capacity];
     }
 
     /** A payment is named after the place where it first appeared, and keeps that id when a fork moves it. */
     public static long idOf(int sequence, int row) {
-        return (long) sequence << Integer.SIZE | row;
+        return pair(sequence, row);
     }
 
     public static int sequenceOf(long id) {
-        return (int) (id >>> Integer.SIZE);
+        return high(id);
     }
 
     public static int rowOf(long id) {
@@ -36,17 +36,14 @@ public final class Payments {
     }
 
     void add(long id, int sender, int recipient, int valueUnits, int nonce, boolean succeeded) {
-        ids[size] = id;
-        senders[size] = sender;
-        recipients[size] = recipient;
-        values[size] = valueUnits;
-        nonces[size] = nonce;
-        successes[size] = succeeded;
-        size++;
+        int at = WORDS * size++;
+        words[at + ID] = id;
+        words[at + SENDER_AND_RECIPIENT] = pair(sender, recipient);
+        words[at + VALUE_AND_NONCE] = pair(valueUnits, nonce) | (succeeded ? 0 : Long.MIN_VALUE);
     }
 
     boolean isFull() {
-        return size == ids.length;
+        return WORDS * size == words.length;
     }
 
     public int size() {
@@ -54,26 +51,34 @@ public final class Payments {
     }
 
     public long id(int row) {
-        return ids[row];
+        return words[WORDS * row + ID];
     }
 
     public int sender(int row) {
-        return senders[row];
+        return high(words[WORDS * row + SENDER_AND_RECIPIENT]);
     }
 
     public int recipient(int row) {
-        return recipients[row];
+        return (int) words[WORDS * row + SENDER_AND_RECIPIENT];
     }
 
     public int valueUnits(int row) {
-        return values[row];
+        return high(words[WORDS * row + VALUE_AND_NONCE]) & Integer.MAX_VALUE;
     }
 
     public int nonce(int row) {
-        return nonces[row];
+        return (int) words[WORDS * row + VALUE_AND_NONCE];
     }
 
     public boolean succeeded(int row) {
-        return successes[row];
+        return words[WORDS * row + VALUE_AND_NONCE] >= 0;
+    }
+
+    private static long pair(int high, int low) {
+        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+    }
+
+    private static int high(long pair) {
+        return (int) (pair >>> Integer.SIZE);
     }
 }
