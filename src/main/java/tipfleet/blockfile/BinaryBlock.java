@@ -2,7 +2,6 @@ package tipfleet.blockfile;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,10 +24,6 @@ public final class BinaryBlock {
     private static final int VERSION = 1;
 
     private BinaryBlock() {}
-
-    public static void write(Block block, OutputStream out) throws IOException {
-        out.write(toBytes(block));
-    }
 
     public static byte[] toBytes(Block block) {
         long size = 3L * Integer.BYTES + Fields.HEADER_BYTES + Fields.size(block.ethereum());

@@ -11,14 +11,14 @@ import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Transaction;
 
 /** What a block must satisfy beyond the syntax of the form that it was published in. */
-public final class BlockRules {
+final class BlockRules {
     /** A query holds a transaction in memory whole, so one huge transaction could otherwise stop every replica. */
     static final int LARGEST_MEMBER_BYTES = 16 << 20;
 
     private BlockRules() {}
 
     /** Throws {@link InvalidBlockException} for the first field that breaks a rule. */
-    public static void check(Block block) {
+    static void check(Block block) {
         if (block.height() < 0 || block.height() == Long.MAX_VALUE) {
             throw new InvalidBlockException("height", "must be from 0 to " + (Long.MAX_VALUE - 1));
         }

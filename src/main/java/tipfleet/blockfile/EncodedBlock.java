@@ -26,16 +26,6 @@ public final class EncodedBlock {
         return new EncodedBlock(block);
     }
 
-    /**
-     * About how large the file of a block of payments with 12-digit amounts will be.
-     *
-     * @param accounts how many distinct accounts they touch
-     * @param dataBytes the total length of their {@code data}
-     */
-    public static long estimateSize(int transactions, int accounts, long dataBytes) {
-        return 500 + 166L * transactions + 68L * accounts + dataBytes;
-    }
-
     public BlockInfo info() {
         return info;
     }

@@ -120,6 +120,13 @@ final class BlockFiles implements AutoCloseable {
         }
     }
 
+    /** Records a file that is missing or has the wrong size, without reading it. */
+    void verifySize(BlockInfo block) throws IOException {
+        if (folder.block(block.hash()).toFile().length() != block.sizeBytes()) {
+            verify(block);
+        }
+    }
+
     /** Records a failed read, and returns what the reader should throw. */
     DamagedDataException failed(BlockInfo block, IOException cause) {
         if (isDamage(cause)) {

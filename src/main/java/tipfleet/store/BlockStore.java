@@ -41,14 +41,14 @@ public final class BlockStore implements AutoCloseable {
         files.loadMissing();
         shelf = new Shelf(files);
         settler = resources.add(new Settler(folder, settings, files, shelf, log, onDamage));
-        scrubber = new Scrubber(shelf, settler, files);
         settler.start();
+        scrubber = new Scrubber(shelf, settler, files);
     }
 
     /**
      * Opens or creates the store in a replica's data folder. Call {@link #recover} next.
      *
-     * @param onDamage called when there is new work for {@link #recover} or a new entry in {@link #damaged}; it runs on
+     * @param onDamage called when there is new work for {@link #recover} or a newly damaged block; it runs on
      *     the thread that found the damage, and must not block
      */
     public static BlockStore open(Path dataFolder, StoreSettings settings, Runnable onDamage) throws IOException {
@@ -94,11 +94,6 @@ public final class BlockStore implements AutoCloseable {
         return info(hash) != null;
     }
 
-    /** Whether the block can be pinned: it is the base's top, or it and its ancestors down to the base are stored. */
-    public boolean holds(Hash hash) {
-        return shelf.holdings().chain(hash, files) != null;
-    }
-
     /** Any stored block that is not known to be damaged. */
     public @Nullable BlockInfo info(Hash hash) {
         return files.isDamaged(hash) ? null : shelf.info(hash);
@@ -117,21 +112,10 @@ public final class BlockStore implements AutoCloseable {
         return new Inventory(holdings.progress().count(), undamaged, damaged(), settler.isRecovering(holdings));
     }
 
-    /** The stored blocks that are not in the base, lowest first. */
-    public List<BlockInfo> unsettled() {
-        return shelf.holdings().unsettledBlocks();
-    }
-
-    /** The size of the unsettled blocks. */
-    public long retainedBytes() {
-        return shelf.holdings().unsettled().values().stream()
-                .mapToLong(block -> block.info().sizeBytes())
-                .sum();
-    }
-
     /**
      * The ledger after that block, with the accounts of every height from {@code keepHeight} up. Settling never changes
-     * what it shows. Null if the block is not held, or if the base is already above {@code keepHeight}.
+     * what it shows. Null unless the block is the base's top or is stored with its ancestors down to the base, or if the
+     * base is already above {@code keepHeight}.
      */
     public @Nullable Snapshot pin(Hash hash, long keepHeight) {
         Layers layers = shelf.layers(hash, keepHeight);
@@ -150,7 +134,7 @@ public final class BlockStore implements AutoCloseable {
 
     /**
      * Durably applies the entry whose sequence is {@link #settledCount}. A final block must have been added; an
-     * abandoned one that has not is listed as {@link #damaged}, since its holders may all be away. After an {@link
+     * abandoned one that has not is listed as damaged in the {@link #inventory}, since its holders may all be away. After an {@link
      * IOException} or a {@link DamagedDataException}, call {@link #recover} and try again.
      */
     public void settle(Settled entry) throws IOException {
@@ -174,23 +158,9 @@ public final class BlockStore implements AutoCloseable {
         return entries;
     }
 
-    /** Blocks whose files must be fetched and added again, lowest first. */
-    public List<BlockInfo> damaged() {
-        List<BlockInfo> damaged = new ArrayList<>();
-        for (BlockInfo block : files.damaged()) {
-            if (block.equals(shelf.info(block.hash())) || settler.mayBeLogged(block)) {
-                damaged.add(block);
-            } else {
-                // A late reader of a block that has been discarded.
-                files.dismiss(block);
-            }
-        }
-        return damaged;
-    }
-
     /**
      * Does one step of bringing the base and the settled log back in line after a crash or damage, from this disk
-     * alone. Returns false when they are in line, or when it needs one of the {@link #damaged} blocks.
+     * alone. Returns false when they are in line, or when it needs a block that is damaged.
      */
     public boolean recover() throws IOException {
         try {
@@ -200,7 +170,7 @@ public final class BlockStore implements AutoCloseable {
         }
     }
 
-    /** Verifies the next stored file against its digest, and returns how many bytes that read. */
+    /** Takes one small step in the search for damage, and returns how many bytes of block files it read. */
     public long scrub() throws IOException {
         return scrubber.step();
     }
@@ -217,5 +187,18 @@ public final class BlockStore implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    private List<BlockInfo> damaged() {
+        List<BlockInfo> damaged = new ArrayList<>();
+        for (BlockInfo block : files.damaged()) {
+            if (block.equals(shelf.info(block.hash())) || settler.mayBeLogged(block)) {
+                damaged.add(block);
+            } else {
+                // A late reader of a block that has been discarded.
+                files.dismiss(block);
+            }
+        }
+        return damaged;
     }
 }

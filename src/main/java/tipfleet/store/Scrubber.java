@@ -7,22 +7,35 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
 
-/** Finds damage that no query has met yet. Each pass goes from the newest block to the oldest. */
+/**
+ * Finds damage that no query has met yet. Each pass goes from the newest block to the oldest. Reading a long history takes
+ * days, so after a start a quick pass runs alongside, which finds files that are missing or cut short.
+ */
 final class Scrubber {
+    private static final int SIZES_PER_STEP = 1000;
+
     private final Shelf shelf;
     private final Settler settler;
     private final BlockFiles files;
     private final Deque<BlockInfo> unsettledLeft = new ArrayDeque<>();
     private long settledLeft;
+    private long sizesLeft;
 
     Scrubber(Shelf shelf, Settler settler, BlockFiles files) {
         this.shelf = shelf;
         this.settler = settler;
         this.files = files;
+        this.sizesLeft = shelf.holdings().progress().count();
     }
 
     /** Verifies the next block's file, and returns its size. */
     synchronized long step() throws IOException {
+        for (int i = 0; i < SIZES_PER_STEP && sizesLeft > 0; i++) {
+            Settled entry = settler.read(--sizesLeft);
+            if (entry != null) {
+                files.verifySize(entry.block());
+            }
+        }
         BlockInfo block = next();
         if (block == null || !block.equals(shelf.info(block.hash()))) {
             return 0;

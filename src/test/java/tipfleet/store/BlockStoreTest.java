@@ -175,7 +175,7 @@ class BlockStoreTest {
 
         assertThatThrownBy(() -> Stores.add(store, second)).isInstanceOf(DiskFullException.class);
         store.settle(new Settled(0, stored, false));
-        assertThat(store.holds(first.hash())).isTrue();
+        assertThat(Stores.holds(store, first.hash())).isTrue();
     }
 
     @Test
@@ -185,7 +185,7 @@ class BlockStoreTest {
         assertThatThrownBy(() -> Stores.open(data)).hasMessageContaining("lock");
 
         Stores.addAndSettle(store, second, false);
-        assertThat(store.holds(second.hash())).isTrue();
+        assertThat(Stores.holds(store, second.hash())).isTrue();
     }
 
     @Test

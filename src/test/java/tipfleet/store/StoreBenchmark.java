@@ -74,7 +74,7 @@ final class StoreBenchmark implements Callable<Integer> {
         try (BlockStore store = open()) {
             System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
             awaitCompactions();
-            BlockInfo tip = store.unsettled().getLast();
+            BlockInfo tip = store.inventory().unsettled().getLast();
             try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
                 new ReadBenchmark(snapshot, ledger, Math.min(keepBodies, tip.height()), reads).run();
             }

@@ -69,7 +69,7 @@ class StoreDamageTest {
             assertThat(refusals(snapshot)).isPositive();
             assertThat(reports).hasValue(1);
             assertThat(store.has(block.hash())).isFalse();
-            assertThat(store.holds(tip().hash())).isEqualTo(index < SETTLED);
+            assertThat(Stores.holds(store, tip().hash())).isEqualTo(index < SETTLED);
             assertThat(store.inventory().damaged()).extracting(BlockInfo::hash).containsExactly(block.hash());
 
             Stores.add(store, block);
@@ -90,6 +90,15 @@ class StoreDamageTest {
     }
 
     @Test
+    void aFileThatWentMissingWhileStoppedIsFoundByTheFirstScrub() throws IOException {
+        restartAfter(() -> Files.delete(store.path(chain.getFirst().hash())));
+
+        store.scrub();
+
+        assertThat(store.inventory().damaged()).extracting(BlockInfo::height).containsExactly(1L);
+    }
+
+    @Test
     void aDamagedBaseIsRebuiltFromThisDiskAndAnOldPinCarriesOn() throws IOException {
         restartAfter(() -> {});
         try (Snapshot snapshot = pinTip()) {
@@ -99,7 +108,7 @@ class StoreDamageTest {
             assertThat(refusals(snapshot)).isPositive();
             assertThat(reports).hasValue(1);
             assertThat(store.inventory().recovering()).isTrue();
-            assertThat(store.holds(tip().hash())).isFalse();
+            assertThat(Stores.holds(store, tip().hash())).isFalse();
 
             while (store.recover()) {
                 refusals(snapshot);

@@ -190,15 +190,15 @@ class StoreModelTest {
         private void checkHoldings() throws IOException {
             assertThat(store.settledCount()).isEqualTo(log.size());
             assertThat(store.settled(0, Integer.MAX_VALUE)).isEqualTo(log);
-            assertThat(store.damaged()).isEmpty();
-            assertThat(store.unsettled().stream().map(BlockInfo::hash))
+            assertThat(store.inventory().damaged()).isEmpty();
+            assertThat(store.inventory().unsettled().stream().map(BlockInfo::hash))
                     .containsExactlyInAnyOrderElementsOf(open.stream()
                             .map(Block::hash)
                             .filter(stored::contains)
                             .toList());
             for (Block block : known.values()) {
                 assertThat(store.has(block.hash())).isEqualTo(stored.contains(block.hash()));
-                assertThat(store.holds(block.hash())).isEqualTo(isHeld(block));
+                assertThat(Stores.holds(store, block.hash())).isEqualTo(isHeld(block));
             }
         }
 

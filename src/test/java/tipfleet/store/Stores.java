@@ -56,6 +56,12 @@ public final class Stores {
         store.settle(new Settled(store.settledCount(), add(store, block), abandoned));
     }
 
+    static boolean holds(BlockStore store, Hash block) {
+        try (Snapshot snapshot = store.pin(block, Long.MAX_VALUE)) {
+            return snapshot != null;
+        }
+    }
+
     public static void flipBit(Path file, long position) throws IOException {
         try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
             open.seek(position);
