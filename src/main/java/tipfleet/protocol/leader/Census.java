@@ -37,6 +37,10 @@ final class Census {
         }
     }
 
+    long heldByAny() {
+        return live.heldBy(1);
+    }
+
     /** The newest block with enough durable copies, wherever they are. */
     long durable() {
         return live.heldBy(policy.minCopies());

@@ -31,6 +31,7 @@ final class Grants {
     private long roundDueAt = Timing.NEVER;
     private long sequence;
     private long notBefore;
+    private boolean exactStart;
     private long cap = Timing.NEVER;
 
     Grants(long term, Replay log, Effects effects) {
@@ -53,6 +54,7 @@ final class Grants {
     /** A new tip starts where the grants for the old one were capped. */
     void beginEpoch() {
         notBefore = cap;
+        exactStart = true;
         cap = Timing.NEVER;
     }
 
@@ -116,6 +118,7 @@ final class Grants {
                 state,
                 log.chain().epoch(),
                 notBefore,
+                exactStart,
                 until,
                 cut || renewal.arrivedAt() - member.heardStamp > NEARLY_SILENT,
                 log.chain().version(),

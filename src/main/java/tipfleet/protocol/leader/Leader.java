@@ -155,7 +155,7 @@ final class Leader {
         long progress = Math.max(log.tipOrder(), member.progress(log.chain().lastFork()));
         return handover.waitsFor(member)
                 || (member.state == ReplicaState.SERVING
-                        && progress < fleet.census().durable());
+                        && progress < fleet.census().heldByAny());
     }
 
     FleetStatus.Leading report(long now) {

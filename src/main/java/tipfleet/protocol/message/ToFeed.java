@@ -4,7 +4,6 @@ import tipfleet.chain.BlockInfo;
 import tipfleet.chain.ChainUpdate;
 import tipfleet.chain.Sources;
 import tipfleet.chain.Verdict;
-import tipfleet.protocol.Timing;
 
 /** From the leader to the feed, in order on one link. The feed heeds the highest term. */
 public sealed interface ToFeed {
@@ -14,11 +13,7 @@ public sealed interface ToFeed {
     record Leading(long term) implements ToFeed {}
 
     /** Replicas may answer from the tip before this chain's for another {@code tipStartsInNanos} on the leader's clock. */
-    record ChainChanged(long term, ChainUpdate update, long tipStartsInNanos) implements ToFeed {
-        public ChainChanged(long term, ChainUpdate update) {
-            this(term, update, Timing.MAX_HANDOVER_LEAD);
-        }
-    }
+    record ChainChanged(long term, ChainUpdate update, long tipStartsInNanos) implements ToFeed {}
 
     /** The committed outcome of a registration. It follows the update that it caused. */
     record Judged(long term, BlockInfo block, Verdict verdict) implements ToFeed {}

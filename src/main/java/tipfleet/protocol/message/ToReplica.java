@@ -21,6 +21,8 @@ public sealed interface ToReplica {
      *
      * @param sequence rises within the term
      * @param renewal the newest renewal that a quorum round has covered
+     * @param exactStart whether this leader scheduled the epoch, so that the one before is the tip until then. A later
+     *     leader knows only an upper bound
      * @param urgent whether to renew at once: the leader is waiting for a cut to be acknowledged, or for a sign of life
      */
     record Grant(
@@ -31,6 +33,7 @@ public sealed interface ToReplica {
             ReplicaState state,
             long epoch,
             long notBefore,
+            boolean exactStart,
             long until,
             boolean urgent,
             long chainVersion,

@@ -106,7 +106,7 @@ public record ImportPlan(
         for (Settled entry : unapplied) {
             if (!wanted.keepIfStored(entry.block())) {
                 full |= missing >= limits.blocksAhead() || (wanted.bytes > 0 && !wanted.fits(entry.block()));
-                if (!full || entry.abandoned()) {
+                if (!full) {
                     wanted.add(entry.block());
                 }
                 missing += entry.abandoned() ? 0 : 1;

@@ -17,8 +17,11 @@ final class Lease {
             // A new leader is unsure when the epoch began; an earlier grant may have known.
             long notBefore = Math.min(current.notBeforeNanos(), permit.notBeforeNanos());
             current = new ReadPermit(permit.tip(), notBefore, permit.untilNanos());
-        } else {
+        } else if (current.tip().epoch() < permit.tip().epoch()) {
             next = permit;
+        } else if (now < permit.untilNanos()) {
+            next = current;
+            current = permit;
         }
         advance(now);
     }

@@ -33,22 +33,26 @@ public final class ReplicaSession {
      */
     private static final long FORGET_TERM_AFTER = 3 * Timing.LEASE;
 
+    /** When the leader is slower than this, waiting reads do not also wait for the answer to an earlier renewal. */
+    private static final long OVERLAP_AFTER = 50 * Timing.MILLISECOND;
+
     private final ToCoordinator.Hello hello;
     private final long incarnation;
     private final SessionEffects effects;
-    private final Lease lease = new Lease();
-    private final WaitingReads waiting = new WaitingReads();
+    private final Reads reads;
 
     private @Nullable LeaderContact leader;
     private long leaderSeenAt = Timing.LONG_AGO;
     private long grantedAt = Timing.LONG_AGO;
     private long sent;
+    private long sentAt;
     private long answered;
     private long nextRenewalAt = Timing.NEVER;
     private long deadline = Timing.NEVER;
 
     private Chain chain = Chain.EMPTY;
     private long tipOrder;
+
     private long highestEpoch;
     private ReplicaState state = ReplicaState.CATCHING_UP;
     private @Nullable Holdings holdings;
@@ -72,6 +76,7 @@ public final class ReplicaSession {
         this.incarnation = incarnation;
         this.highestEpoch = highestEpoch;
         this.effects = effects;
+        this.reads = new Reads(readMode);
     }
 
     /** Takes a message from any coordinator node; {@code link} leads back to that node. */
@@ -116,7 +121,7 @@ public final class ReplicaSession {
 
     /** Decides, once and within a bounded time, for requests that arrived before {@code now} was read. */
     public void confirm(Consumer<Confirmation> callback, long now) {
-        waiting.add(callback, sent + 1, now);
+        reads.await(callback, sent + 1, now);
         tick(now);
     }
 
@@ -135,25 +140,19 @@ public final class ReplicaSession {
         Refusal refusal = refusal(now);
         // A lease outlives a brief removal for silence, but nothing else.
         if (refusal != null && (refusal != Refusal.CATCHING_UP || !holdsTip())) {
-            lease.shorten(now, now);
+            reads.endLeaseBy(now, now);
         }
-        lease.advance(now);
-        ReadPermit permit = lease.current();
-        show(permit, refusal);
+        reads.advance(refusal, now);
+        show(reads.permit(), refusal);
 
-        if (permit != null && permit.covers(now)) {
-            waiting.decideAll(new Confirmation.Confirmed(permit.tip()));
-        } else if (refusal != null) {
-            waiting.decideAll(refusal);
+        // Reads that arrive while a renewal is in flight share the next one.
+        if (reads.needRenewalAfter(sent)) {
+            nextRenewalAt = Math.min(nextRenewalAt, answered == sent ? now : sentAt + OVERLAP_AFTER);
         }
-        waiting.advance(now);
-
-        // One renewal is in flight for waiting reads at a time, and those that arrive meanwhile share the next.
-        boolean readsAsk = permit == null && answered == sent && waiting.needRenewalAfter(sent);
-        if (leader != null && (now >= nextRenewalAt || readsAsk)) {
+        if (leader != null && now >= nextRenewalAt) {
             renew(leader, now);
         }
-        deadline = Math.min(lease.nextChange(now), waiting.nextDeadline());
+        deadline = reads.nextDeadline(now);
         deadline = Math.min(deadline, leader == null ? Timing.NEVER : nextRenewalAt);
         deadline = Math.min(deadline, isCutOff(now) ? Timing.NEVER : grantedAt + CUT_OFF_AFTER);
     }
@@ -185,17 +184,11 @@ public final class ReplicaSession {
         }
 
         Tip tip = chain.tip();
-        long until = from.clock().earliest(grant.until());
+
         if (tip != null && tip.epoch() == grant.epoch() && refusal(now) == null) {
-            long notBefore = grant.notBefore() <= grant.stamp()
-                    ? Timing.LONG_AGO
-                    : from.clock().latest(grant.notBefore());
-            waiting.confirm(answered, tip, notBefore);
-            if (hello.readMode() == ReadMode.LEASE) {
-                lease.replace(new ReadPermit(tip, notBefore, until), now);
-            }
+            reads.granted(tip, chain, grant, from.clock(), now);
         } else {
-            lease.shorten(until, now);
+            reads.endLeaseBy(from.clock().earliest(grant.until()), now);
         }
     }
 
@@ -217,6 +210,7 @@ public final class ReplicaSession {
     }
 
     private void renew(LeaderContact to, long now) {
+        sentAt = now;
         nextRenewalAt = now + Timing.RENEWAL_INTERVAL;
         boolean distrust = regressed() && to.lastGrant() > 0;
         to.link()
