@@ -1,0 +1,144 @@
+package tipfleet.simulation;
+
+import static tipfleet.protocol.Timing.MILLISECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.chain.Verdict;
+import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Hash;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.ToFeed;
+
+/** Makes blocks and forks, and registers them in order as a publisher and the feed would. */
+final class Ledger {
+    static final long BLOCK_BYTES = 25_000_000;
+
+    private final World world;
+    private final Scheduler scheduler;
+    private final Map<Hash, BlockInfo> byHash = new HashMap<>();
+    private final Map<BlockInfo, Long> madeAt = new HashMap<>();
+    private final List<BlockInfo> all = new ArrayList<>();
+    private final Queue<BlockInfo> unregistered = new ArrayDeque<>();
+    private BlockInfo head;
+    private long term;
+    private Runnable register = () -> {};
+
+    Ledger(World world) {
+        this.world = world;
+        this.scheduler = world.scheduler;
+        retry();
+    }
+
+    void connect(CoordinatorHost node) {
+        Outbox<ToFeed> link = new Outbox<>() {
+            @Override
+            public void send(ToFeed message) {
+                scheduler.after(MILLISECOND, () -> receive(node, this, message));
+            }
+        };
+        node.run(() -> node.coordinator.feedLinkOpened(link));
+    }
+
+    BlockInfo extend() {
+        return make(head);
+    }
+
+    /** Replaces the last {@code depth} blocks by {@code length} new ones. */
+    void fork(int depth, int length) {
+        BlockInfo ancestor = head;
+        for (int i = 0; i < depth && ancestor != null && parent(ancestor) != null; i++) {
+            ancestor = parent(ancestor);
+        }
+        for (int i = 0; i < length; i++) {
+            ancestor = make(ancestor);
+        }
+    }
+
+    /** Builds on any recent block, which may lie on an abandoned branch. */
+    void jump() {
+        make(all.isEmpty() ? null : scheduler.pick(all.subList(Math.max(0, all.size() - 8), all.size())));
+    }
+
+    /** Null for the first block. */
+    BlockInfo parent(BlockInfo block) {
+        return byHash.get(block.parent());
+    }
+
+    boolean descends(BlockInfo block, BlockInfo ancestor) {
+        BlockInfo step = block;
+        while (step != null && step.height() > ancestor.height()) {
+            step = parent(step);
+        }
+        return ancestor.equals(step);
+    }
+
+    boolean isRegistered() {
+        return unregistered.isEmpty();
+    }
+
+    long madeAt(BlockInfo block) {
+        return madeAt.get(block);
+    }
+
+    private BlockInfo make(BlockInfo parent) {
+        Hash hash = new Hash((all.size() + 1L) << 32, 0, 0, 0);
+        BlockHeader header = parent == null
+                ? new BlockHeader(100, hash, new Hash(0, 0, 0, 0), 0, 0)
+                : new BlockHeader(parent.height() + 1, hash, parent.hash(), 0, 0);
+        head = new BlockInfo(header, BLOCK_BYTES, hash);
+        byHash.put(hash, head);
+        madeAt.put(head, scheduler.now());
+        all.add(head);
+        unregistered.add(head);
+        if (unregistered.size() == 1) {
+            register.run();
+        }
+        return head;
+    }
+
+    private void receive(CoordinatorHost node, Outbox<ToFeed> link, ToFeed message) {
+        if (message instanceof ToFeed.Leading && message.term() >= term) {
+            term = message.term();
+            register = () -> {
+                BlockInfo next = unregistered.peek();
+                if (next != null) {
+                    node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, new FromFeed.Register(next)));
+                }
+            };
+            register.run();
+        } else if (message instanceof ToFeed.Judged judged && judged.block().equals(unregistered.peek())) {
+            judged(judged.verdict());
+        }
+    }
+
+    private void judged(Verdict verdict) {
+        switch (verdict) {
+            case REGISTERED, KNOWN -> {
+                unregistered.remove();
+                register.run();
+            }
+            case TOO_FAR_AHEAD -> {}
+            case FORK_TOO_DEEP, UNKNOWN_PARENT -> {
+                Chain chain = world.raft.chain();
+                unregistered.clear();
+                head = chain.head().block();
+            }
+            case WRONG_HEIGHT, CONFLICTING_BLOCK -> throw new AssertionError("a sound block was judged " + verdict);
+        }
+    }
+
+    private void retry() {
+        scheduler.after(200 * MILLISECOND, () -> {
+            register.run();
+            retry();
+        });
+    }
+}

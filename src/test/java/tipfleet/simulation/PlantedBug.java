@@ -1,0 +1,124 @@
+package tipfleet.simulation;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import tipfleet.simulation.Mutant.Edit;
+
+/** Mistakes that the checkers must notice. Each takes one rule out of the real source. */
+enum PlantedBug {
+    LEASE_COUNTED_FROM_RECEIPT(replica(
+            "Reads",
+            "notBefore, clock.earliest(grant.until())",
+            "notBefore, now + Timing.atLeast(grant.until() - grant.stamp())")),
+    NO_DRIFT_ALLOWANCE(new Edit("protocol.Timing", "DRIFT_DIVISOR = 500", "DRIFT_DIVISOR = Long.MAX_VALUE")),
+    TIP_ENTRY_OUTLIVES_ITS_TERM(new Edit("protocol.log.ReplicatedState", "move.term() == term &&", "")),
+    REMOVAL_OUTLIVES_ITS_TERM(new Edit("protocol.log.ReplicatedState", "batch.term() == term", "true")),
+    LATE_GRANT_ACCEPTED(replica("LeaderContact", "grant.sequence() <= lastGrant ||", "")),
+    LATE_ACKNOWLEDGEMENT_ACCEPTED(leader("GrantedLease", "sequence >= lastCut", "true")),
+    FULL_GRANT_TO_A_JOINER_IN_MID_CUT(
+            leader("Grants", "Math.min(cap,", "Math.min(member.lease.end() < now ? Timing.NEVER : cap,")),
+    FULL_GRANT_TO_A_RENEWAL_IN_MID_CUT(leader(
+            "Grants",
+            "send(member, needsCopy ? new ChainUpdate.Copy(log.chain()) : update, now);",
+            "long old = cap; cap = Timing.NEVER;"
+                    + "send(member, needsCopy ? new ChainUpdate.Copy(log.chain()) : update, now); cap = old;")),
+    GRANT_WHILE_REMOVAL_IS_UNCOMMITTED(leader(
+            "Grants",
+            "ReplicaState state = joining",
+            "ReplicaState state = member.committedState == ReplicaState.SERVING ? ReplicaState.SERVING : joining")),
+    NEW_LEADER_SKIPS_THE_WAIT_FOR_F(leader("Grants", "log.tipStartsBy()", "Timing.LONG_AGO")),
+    NEW_LEADER_SKIPS_INHERITED_LEASES(leader("Fleet", "electedAt + Timing.atMost(Timing.LEASE)", "electedAt")),
+    NEW_LEADER_SKIPS_LEASES_OF_THE_REMOVED(leader("Fleet", "log.lingeringLeaseEnd(entry.id())", "electedAt")),
+    NO_QUORUM_ROUND(leader("Grants", "effects.startRound(term, ++round);", "roundConfirmed(++round, now);")),
+    HANDOVER_ABORTED_FOR_A_SLOW_REPLICA(LargeFleetRun.class, Rival.ABORT.edits),
+    DEAF_REPLICA_RENEWS_FOR_EVER(
+            leader("Leader", "thisTerm && now - renewal.heardStamp() < Timing.SILENCE", "thisTerm"),
+            leader(
+                    "Leader",
+                    "member.report(link, renewal);",
+                    "member.report(link, renewal); member.heardStamp = now;")),
+    SILENCE_LOGGED_ONLY_WHEN_A_LONG_LEASE_ENDS(
+            new Edit("protocol.Timing", "LEASE = 1_200", "LEASE = 1_500"),
+            new Edit("protocol.Timing", "SILENCE = 3 * RENEWAL_INTERVAL", "SILENCE = LEASE + RENEWAL_INTERVAL")),
+    NEW_LEADER_RESTARTS_THE_LONG_GRACE(leader("Stragglers", "Math.min(pace, inheritedHead)", "0")),
+    CACHED_TIP(
+            replica("Reads", "mode == ReadMode.LEASE", "true"),
+            replica(
+                    "Reads",
+                    "new ReadPermit(tip, notBefore, clock.earliest(grant.until()))",
+                    "new ReadPermit(tip, now, now + 100 * Timing.MILLISECOND)")),
+    READ_CONFIRMED_BY_AN_EARLIER_RENEWAL(replica("WaitingReads", "batch.renewal() <= due.renewal()", "true")),
+    STEP_BACK_TO_THE_COMMON_ANCESTOR(
+            new Edit(
+                    "chain.Chain",
+                    "entry.order() > tipOrder",
+                    "entry.order() > tipOrder || !headBranch().containsAll(tipBranch())"),
+            leader(
+                    "Leader",
+                    "tip == null || next.height()",
+                    "tip == null || next.order() < log.tipOrder() || next.height()")),
+    HOLDING_BEFORE_FSYNC(new Edit(
+            "simulation.Importer",
+            "disk.unsynced.add(block); host.after(host.scheduler.millis(1, 30),",
+            "disk.unsynced.add(block); disk.files.add(block); plan(); host.onDeath(() -> { if (fetching) disk.files.remove(block); });"
+                    + "host.after(host.scheduler.millis(1, 300),")),
+    MERGING_TOO_EARLY(
+            new Edit(
+                    "simulation.Importer",
+                    "unapplied = plan.unapplied();",
+                    "unapplied = plan.unapplied();"
+                            + "chain.tipBranch().stream().map(entry -> entry.block()).filter(disk.files::contains).forEach(disk.base::add);")),
+    DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN(replica("ImportPlan", "chain.version() == 0 ||", "")),
+    REFUSING_EVERYTHING(replica(
+            "ReplicaSession",
+            "holdsTip() ? null : Refusal.CATCHING_UP",
+            "holdsTip() ? Refusal.CUT_OFF : Refusal.CATCHING_UP"));
+
+    private final Class<? extends LongFunction<Optional<String>>> run;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final List<Edit> edits;
+
+    PlantedBug(Edit... edits) {
+        this(Scenario.Run.class, List.of(edits));
+    }
+
+    PlantedBug(Class<? extends LongFunction<Optional<String>>> run, List<Edit> edits) {
+        this.run = run;
+        this.edits = edits;
+    }
+
+    /** What the checkers said in each of these seeds that they failed. The stream is lazy. */
+    Stream<String> failures(long seeds) {
+        LongFunction<Optional<String>> mutated = new Mutant(edits).instantiate(run);
+        return LongStream.range(0, run == LargeFleetRun.class ? Math.min(seeds, 10) : seeds)
+                .mapToObj(mutated)
+                .flatMap(Optional::stream);
+    }
+
+    /** The promise whose checker must notice. */
+    String promise() {
+        return switch (this) {
+            case MERGING_TOO_EARLY -> "P1";
+            case READ_CONFIRMED_BY_AN_EARLIER_RENEWAL -> "P3";
+            case HANDOVER_ABORTED_FOR_A_SLOW_REPLICA,
+                    DEAF_REPLICA_RENEWS_FOR_EVER,
+                    SILENCE_LOGGED_ONLY_WHEN_A_LONG_LEASE_ENDS,
+                    NEW_LEADER_RESTARTS_THE_LONG_GRACE,
+                    REFUSING_EVERYTHING -> "P4";
+            case HOLDING_BEFORE_FSYNC, DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN -> "P5";
+            default -> "P2";
+        };
+    }
+
+    static Edit leader(String className, String code, String replacement) {
+        return new Edit("protocol.leader." + className, code, replacement);
+    }
+
+    static Edit replica(String className, String code, String replacement) {
+        return new Edit("protocol.replica." + className, code, replacement);
+    }
+}

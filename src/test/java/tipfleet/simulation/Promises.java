@@ -1,0 +1,155 @@
+package tipfleet.simulation;
+
+import static tipfleet.simulation.Violation.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Tip;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.Timing;
+
+/**
+ * The safety checkers. They see true time and every disk, and know nothing of the protocol.
+ *
+ * <p>Leased reads are checked for every instant that a permit covers, not only for the queries that happen to be made.
+ */
+final class Promises {
+    /** When a tip was in use: the first finish and the last start of any request that it could have answered. */
+    private static final class Use {
+        final Tip tip;
+        long firstFinish = Timing.NEVER;
+        long lastStart = Timing.LONG_AGO;
+
+        Use(Tip tip) {
+            this.tip = tip;
+        }
+    }
+
+    private final World world;
+    private final NavigableMap<Long, Use> uses = new TreeMap<>();
+    private final Set<BlockInfo> served = new LinkedHashSet<>();
+    private final Map<BlockInfo, Set<String>> copies = new HashMap<>();
+    private final Map<BlockInfo, Long> halfHeldAt = new HashMap<>();
+    private final Map<String, Long> cutOffAt = new HashMap<>();
+
+    Promises(World world) {
+        this.world = world;
+    }
+
+    /** Requests were, or could have been, answered from the tip: one started that late, and one finished that early. */
+    void answered(String replica, Tip tip, long lastStart, long firstFinish) {
+        Use use = uses.get(tip.epoch());
+        if (use == null) {
+            use = new Use(tip);
+            uses.put(tip.epoch(), use);
+            neverStepsBack(tip);
+            hasEnoughCopies(tip);
+        }
+        require(use.tip.equals(tip), "P1 one block an epoch", "%s has %s, and another had %s", replica, tip, use.tip);
+        if (lastStart > use.lastStart) {
+            use.lastStart = lastStart;
+            for (Use newer : uses.tailMap(tip.epoch(), false).values()) {
+                inRealTimeOrder(use, newer);
+            }
+        }
+        if (firstFinish < use.firstFinish) {
+            use.firstFinish = firstFinish;
+            for (Use older : uses.headMap(tip.epoch(), false).values()) {
+                inRealTimeOrder(older, use);
+            }
+        }
+    }
+
+    /** The disk has exactly the tip's chain under it: nothing is missing, and the base has nothing else. */
+    void hasSnapshot(String replica, Disk disk, Tip tip) {
+        int inBase = 0;
+        for (BlockInfo block = tip.block(); block != null; block = world.ledger.parent(block)) {
+            boolean merged = disk.base.contains(block);
+            inBase += merged ? 1 : 0;
+            if (!merged && !disk.files.contains(block) && !disk.unsynced.contains(block)) {
+                throw new Violation("P3 holds the tip", replica + " serves " + tip.block() + " without " + block);
+            }
+        }
+        require(inBase == disk.base.size(), "P1 right answers", "%s merged blocks that are not under %s", replica, tip);
+    }
+
+    void answeredWhileReachable(String replica, ReadMode readMode, long arrivedAt) {
+        long since = cutOffAt.getOrDefault(replica, Timing.NEVER);
+        if (arrivedAt - since > (readMode == ReadMode.LEASE ? 2 * Timing.SECOND : 0)) {
+            throw new Violation("P3 cut off", replica + " answered " + (arrivedAt - since) + " ns after the cut");
+        }
+    }
+
+    void decidedInTime(String replica, boolean decided) {
+        require(decided, "P3 prompt refusal", "a query hangs on %s", replica);
+    }
+
+    /** Returns what to run when the replica can be reached again. */
+    Runnable cutOff(String replica) {
+        return cutOffAt.putIfAbsent(replica, world.scheduler.now()) == null ? () -> cutOffAt.remove(replica) : () -> {};
+    }
+
+    void stored(String replica, BlockInfo block) {
+        Set<String> holders = copies.computeIfAbsent(block, key -> new HashSet<>());
+        holders.add(replica);
+        if (2 * holders.size() >= world.setup.replicas()) {
+            halfHeldAt.putIfAbsent(block, world.scheduler.now());
+        }
+    }
+
+    void discarded(String replica, BlockInfo block) {
+        copies.getOrDefault(block, new HashSet<>()).remove(replica);
+        require(!served.contains(block), "P5 kept", "%s discarded %s, which was served", replica, block);
+    }
+
+    void nothingServedIsLost() {
+        for (BlockInfo block : served) {
+            require(world.disks.stream().anyMatch(disk -> disk.hasDurably(block)), "P5 kept", "%s is lost", block);
+        }
+    }
+
+    /** When the block, or one made after it, was first answered from. */
+    long firstServed(BlockInfo block) {
+        return uses.values().stream()
+                .filter(use -> use.tip.block().hash().compareTo(block.hash()) >= 0)
+                .mapToLong(use -> use.firstFinish)
+                .min()
+                .orElse(Timing.NEVER);
+    }
+
+    long halfHeldAt(BlockInfo block) {
+        return halfHeldAt.getOrDefault(block, Timing.NEVER);
+    }
+
+    private static void inRealTimeOrder(Use older, Use newer) {
+        if (older.lastStart > newer.firstFinish) {
+            throw new Violation(
+                    "P2 real-time order",
+                    "epoch %d was answered from at %d ns, after epoch %d at %d ns"
+                            .formatted(older.tip.epoch(), older.lastStart, newer.tip.epoch(), newer.firstFinish));
+        }
+    }
+
+    private void neverStepsBack(Tip tip) {
+        for (Use use : uses.values()) {
+            Tip older = use.tip.epoch() < tip.epoch() ? use.tip : tip;
+            Tip newer = use.tip.epoch() < tip.epoch() ? tip : use.tip;
+            if (older.epoch() != newer.epoch() && world.ledger.descends(older.block(), newer.block())) {
+                throw new Violation("P2 no step back", "the tip went from " + older + " to " + newer);
+            }
+        }
+    }
+
+    private void hasEnoughCopies(Tip tip) {
+        for (BlockInfo block = tip.block(); block != null && served.add(block); block = world.ledger.parent(block)) {
+            int count = copies.getOrDefault(block, Set.of()).size();
+            require(count >= world.setup.policy().minCopies(), "P5 durable", "%s has %d synced copies", block, count);
+        }
+    }
+}
