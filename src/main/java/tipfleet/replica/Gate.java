@@ -83,8 +83,11 @@ final class Gate implements TipGate {
         }
     }
 
-    void refusalChanged(@Nullable Refusal reason) {
+    /** Returns whether that is news. */
+    boolean refusalChanged(@Nullable Refusal reason) {
+        Refusal before = refusal;
         refusal = reason;
+        return before != reason;
     }
 
     /** Lets go of the kept snapshot, because the tip has moved on or the store has changed under it. */

@@ -145,8 +145,9 @@ final class SessionHost {
 
         @Override
         public void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal) {
-            gate.refusalChanged(refusal);
-            LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
+            if (gate.refusalChanged(refusal)) {
+                LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
+            }
         }
 
         @Override
