@@ -78,7 +78,7 @@ public final class BlockFile {
     }
 
     public BlockIndex loadIndex() throws IOException {
-        return new BlockIndex(frames, layout());
+        return BlockIndex.load(frames, layout());
     }
 
     public Bytes ethereum() throws IOException {
@@ -119,10 +119,9 @@ public final class BlockFile {
         IntBuffer order =
                 frames.read(layout().accountOrder(), USUAL_FRAME_BYTES).asIntBuffer();
         Account[] accounts = new Account[order.remaining()];
-        loadIndex().scanAccounts((bytes, keyAt, valueAt, valueLength) -> {
-            Address address = Address.read(ByteBuffer.wrap(bytes, keyAt, Address.BYTES));
-            accounts[order.get()] = Fields.getState(ByteBuffer.wrap(bytes, valueAt, valueLength), address);
-        });
+        for (Table.Cursor entry = loadIndex().accounts().cursor(); entry.next(); ) {
+            accounts[order.get()] = Fields.getState(entry.value(), Address.read(entry.name()));
+        }
         List<Transaction> transactions = new ArrayList<>();
         transactions(0, header.transactionCount(), (_, _, transaction) -> transaction, transactions::add);
         return new Block(

@@ -6,20 +6,25 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted table in a block file, with keys of one length. Its directory (each page's first key, and a filter) is held
- * on the heap, so an absent key rarely costs a read and a present one costs one.
+ * A sorted table in a block file. Its directory (each page's first key, and a filter) is held on the heap, so an absent
+ * key rarely costs a read and a present one costs one.
+ *
+ * <p>A key is a name (a hash or an address) and, in the history table, a suffix.
  */
-final class Table {
+public final class Table {
     private final Frames frames;
+    private final int nameBytes;
     private final int keyBytes;
+
     /** One more than there are pages: the last is where the last page ends. */
     private final int[] pagePositions;
 
     private final byte[] firstKeys;
     private final Filter filter;
 
-    Table(Frames frames, int directoryPosition, int keyBytes) throws IOException {
+    Table(Frames frames, int directoryPosition, int nameBytes, int keyBytes) throws IOException {
         this.frames = frames;
+        this.nameBytes = nameBytes;
         this.keyBytes = keyBytes;
         ByteBuffer directory = frames.read(directoryPosition, TableWriter.PAGE_BYTES);
         pagePositions = new int[directory.getInt() + 1];
@@ -29,35 +34,22 @@ final class Table {
         filter = Filter.read(directory);
     }
 
-    boolean mayContain(Key key) {
-        return filter.mayContain(key.fingerprint());
-    }
-
-    /** The value of that key, as the remaining bytes of a buffer. */
-    @Nullable
-    ByteBuffer get(Key key) throws IOException {
-        if (!mayContain(key)) {
+    /** The value for that name, as the remaining bytes of a buffer. */
+    public @Nullable ByteBuffer get(Key name) throws IOException {
+        if (!mayContain(name)) {
             return null;
         }
         Cursor cursor = new Cursor();
-        return cursor.seek(key.bytes()) && cursor.startsWith(key) ? cursor.value() : null;
+        return cursor.seek(name.bytes()) && cursor.hasName(name) ? cursor.value() : null;
     }
 
-    Cursor cursor() {
+    /** A cursor before the first entry. */
+    public Cursor cursor() {
         return new Cursor();
     }
 
-    /** Visits every entry in key order. */
-    void scan(BlockIndex.EntryVisitor visitor) throws IOException {
-        frames.scan(pagePositions[0], pagePositions[pageCount()], page -> {
-            byte[] bytes = page.array();
-            for (int at = page.arrayOffset(), end = at + page.limit(); at < end; ) {
-                int valueLength = Byte.toUnsignedInt(bytes[at + keyBytes]);
-                visitor.visit(bytes, at, at + keyBytes + 1, valueLength);
-                at += keyBytes + 1 + valueLength;
-            }
-            return true;
-        });
+    boolean mayContain(Key name) {
+        return filter.mayContain(name.fingerprint());
     }
 
     private int pageCount() {
@@ -84,13 +76,39 @@ final class Table {
     }
 
     /** A place in the table. Its entry may be read after a move that returned true. */
-    final class Cursor {
+    public final class Cursor {
         private static final byte[] NO_PAGE = {};
 
         private byte[] bytes = NO_PAGE;
-        private int page;
+        private int page = -1;
         private int at;
         private int end;
+
+        private Cursor() {}
+
+        public boolean next() throws IOException {
+            if (at < end) {
+                at += keyBytes + 1 + valueLength();
+            }
+            return at < end || load(page + 1);
+        }
+
+        /** Compares names with the entry of a cursor in the same table of another block. */
+        public int compareName(Cursor other) {
+            return Arrays.compareUnsigned(bytes, at, at + nameBytes, other.bytes, other.at, other.at + nameBytes);
+        }
+
+        public void copyName(ByteBuffer out) {
+            out.put(bytes, at, nameBytes);
+        }
+
+        public void copyValue(ByteBuffer out) {
+            out.put(bytes, at + keyBytes + 1, valueLength());
+        }
+
+        public int keySuffix() {
+            return ByteBuffer.wrap(bytes).getInt(at + nameBytes);
+        }
 
         /** Moves to the first entry at or after the key. */
         boolean seek(byte[] key) throws IOException {
@@ -101,18 +119,12 @@ final class Table {
             return valid;
         }
 
-        boolean next() throws IOException {
-            at += keyBytes + 1 + valueLength();
-            return at < end || load(page + 1);
+        boolean hasName(Key name) {
+            return Arrays.equals(bytes, at, at + nameBytes, name.bytes(), 0, nameBytes);
         }
 
-        boolean startsWith(Key key) {
-            return Arrays.equals(bytes, at, at + key.bytes().length, key.bytes(), 0, key.bytes().length);
-        }
-
-        /** The last four bytes of the key. */
-        int keySuffix() {
-            return ByteBuffer.wrap(bytes).getInt(at + keyBytes - Integer.BYTES);
+        ByteBuffer name() {
+            return ByteBuffer.wrap(bytes, at, nameBytes);
         }
 
         ByteBuffer value() {

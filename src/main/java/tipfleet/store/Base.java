@@ -1,12 +1,20 @@
 package tipfleet.store;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -14,8 +22,6 @@ import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.blockfile.BlockFile;
-import tipfleet.blockfile.BlockIndex;
-import tipfleet.chain.Settled;
 import tipfleet.node.Resources;
 
 /**
@@ -30,6 +36,9 @@ final class Base implements AutoCloseable {
     /** A cached reader is about 300 bytes, and saves a look-up of its height. */
     private static final int READERS_PER_OPEN_FILE = 16;
 
+    private static final Duration COMPACTION_POLL = Duration.ofMillis(50);
+    private static final int COMPACTION_POLLS = 40;
+
     final RocksDB db;
     final BlockFiles files;
 
@@ -37,7 +46,8 @@ final class Base implements AutoCloseable {
     final AtomicReferenceArray<@Nullable BlockFile> readers;
 
     private final Resources natives;
-    private final BaseWriter writer;
+    private final Options batchOptions;
+    private final Path batchFile;
     private final Runnable onDamage;
     private final StampedLock inUse = new StampedLock();
     private final Set<BaseView> views = ConcurrentHashMap.newKeySet();
@@ -53,7 +63,8 @@ final class Base implements AutoCloseable {
         this.files = files;
         this.natives = natives;
         this.onDamage = onDamage;
-        this.writer = new BaseWriter(db, BaseOptions.forOneBlock(natives), folder, settings);
+        this.batchOptions = BaseOptions.forOneBatch(natives);
+        this.batchFile = folder.staging().resolve("batch.sst");
         this.readers = new AtomicReferenceArray<>(settings.openFiles() * READERS_PER_OPEN_FILE);
         byte[] stored = db.get(BaseKeys.progress());
         Progress decoded = stored == null ? Progress.NONE : Progress.decode(stored);
@@ -90,31 +101,28 @@ final class Base implements AutoCloseable {
         return view;
     }
 
-    /** Applies the next entry. The index is null for an abandoned block. */
-    void merge(Settled entry, @Nullable BlockIndex index) throws IOException {
-        Progress after = progress.after(entry);
-        try {
-            if (!writer.awaitCompactions()) {
-                // A compaction that failed is not tried again until the base is reopened.
-                writeFailed = db.getLongProperty("rocksdb.num-running-compactions") == 0
-                        && db.getLongProperty("rocksdb.background-errors") > 0;
-                throw new IOException("merges are waiting for compactions to catch up");
+    /** Adds the batch in one atomic, durable step. Throws {@link DamagedDataException} if a block file is at fault. */
+    void merge(Batch batch) throws IOException {
+        // After a failure the name may still be linked to a table of the base, which must not be overwritten.
+        Files.deleteIfExists(batchFile);
+        try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
+            awaitCompactions();
+            BatchTable.write(batch, files, batchOptions, batchFile);
+            // The writer drops its file from the page cache, and queries would have to wait for the disk.
+            try (InputStream in = Files.newInputStream(batchFile)) {
+                in.transferTo(OutputStream.nullOutputStream());
             }
-            try {
-                writer.apply(entry, index, after);
-            } catch (BaseEntries.SinkException e) {
-                throw e.failure;
-            } catch (IOException e) {
-                throw files.failed(entry.block(), e);
-            }
+            db.ingestExternalFile(List.of(batchFile.toString()), ingestion.setMoveFiles(true));
+            progress = batch.progress();
         } catch (RocksDBException e) {
             writeFailed = true;
             if (isCorruption(e)) {
                 markDamaged(e);
             }
-            throw DiskFullException.classify(new IOException("cannot write the base: " + e.getMessage(), e));
+            throw new IOException("cannot write the base: " + e.getMessage(), e);
+        } finally {
+            Files.deleteIfExists(batchFile);
         }
-        progress = after;
     }
 
     /** After a failed write RocksDB may refuse all others, and the write may or may not have happened. */
@@ -179,6 +187,28 @@ final class Base implements AutoCloseable {
         } finally {
             inUse.unlockWrite(stamp);
         }
+    }
+
+    private void awaitCompactions() throws RocksDBException, IOException {
+        for (int polls = 0; sortedRuns() >= BaseOptions.MOST_SORTED_RUNS; polls++) {
+            if (polls == COMPACTION_POLLS) {
+                // A compaction that failed is not tried again until the base is reopened.
+                writeFailed = db.getLongProperty("rocksdb.num-running-compactions") == 0
+                        && db.getLongProperty("rocksdb.background-errors") > 0;
+                throw new IOException("merges are waiting for compactions to catch up");
+            }
+            LockSupport.parkNanos(COMPACTION_POLL.toNanos());
+        }
+    }
+
+    /** Each file of level 0 is a run, and so is each other level that has files. Ingestion fills empty levels first. */
+    private int sortedRuns() throws RocksDBException {
+        int runs = 0;
+        for (int level = 0; level < db.numberLevels(); level++) {
+            int count = Integer.parseInt(db.getProperty("rocksdb.num-files-at-level" + level));
+            runs += level == 0 ? count : Math.min(1, count);
+        }
+        return runs;
     }
 
     private void markDamaged(RocksDBException cause) {

@@ -21,11 +21,14 @@ final class BaseOptions {
 
     /**
      * Each sorted run costs every read a filter probe, and each rewrite costs CPU. Merging six or more runs of similar
-     * size keeps about 7 runs for 3 rewrites at 1,000 blocks. Only past 20 runs are unlike ones merged; that setting has
+     * size keeps about 5 runs for 2 rewrites at 1,000 blocks. Only past 20 runs are unlike ones merged; that setting has
      * no Java setter, hence the text.
      */
     private static final String UNIVERSAL_COMPACTION =
             "{size_ratio=1;min_merge_width=6;max_size_amplification_percent=400;max_read_amp=20}";
+
+    /** Dirty pages are written out as they are made, or they would pile up in front of a block's fsync. */
+    static final long BYTES_PER_SYNC = 1 << 20;
 
     private static final long MIB = 1 << 20;
 
@@ -50,20 +53,16 @@ final class BaseOptions {
                 .setCreateIfMissing(true)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setNumLevels(MOST_SORTED_RUNS)
-                .setLevel0FileNumCompactionTrigger(10)
-                .setLevel0SlowdownWritesTrigger(2 * MOST_SORTED_RUNS)
-                .setLevel0StopWritesTrigger(2 * MOST_SORTED_RUNS)
-                .setSoftPendingCompactionBytesLimit(0)
-                .setHardPendingCompactionBytesLimit(0)
+                .setLevel0FileNumCompactionTrigger(8)
                 .setTargetFileSizeBase(256 * MIB)
                 // RocksDB gives a quarter of the jobs to flushes.
                 .setMaxBackgroundJobs(RocksLibrary.COMPACTION_THREADS + 1)
-                .setWriteBufferSize(settings.writeBufferBytes())
+                // Everything arrives as table files.
+                .setWriteBufferSize(64 * 1024)
                 .setMaxOpenFiles(settings.openFiles())
                 .setTableCacheNumshardbits(2)
                 .setMaxFileOpeningThreads(1)
-                // A compaction's dirty pages must not pile up in front of a block's fsync.
-                .setBytesPerSync(MIB)
+                .setBytesPerSync(BYTES_PER_SYNC)
                 .setAllowFAllocate(false)
                 .setMaxManifestFileSize(8 * MIB)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -73,8 +72,8 @@ final class BaseOptions {
                 .setStatsPersistPeriodSec(0);
     }
 
-    /** For the table of one block. Its filter and index are small, and quicker to search in one piece. */
-    static Options forOneBlock(Resources owner) {
+    /** For the table of one batch. Its filter and index are small, and quicker to search in one piece. */
+    static Options forOneBatch(Resources owner) {
         return keys(owner.add(new Options()), table(owner).setNoBlockCache(true));
     }
 

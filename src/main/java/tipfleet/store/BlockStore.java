@@ -114,7 +114,7 @@ public final class BlockStore implements AutoCloseable {
 
     /**
      * The ledger after that block, with the accounts of every height from {@code keepHeight} up. Settling never changes
-     * what it shows. Null unless the block is the base's top or is stored with its ancestors down to the base, or if the
+     * what it shows. Null unless the block is the last final one or is stored with its ancestors down to the base, or if the
      * base is already above {@code keepHeight}.
      */
     public @Nullable Snapshot pin(Hash hash, long keepHeight) {
@@ -127,7 +127,7 @@ public final class BlockStore implements AutoCloseable {
         shelf.discard(hash, block -> !settler.mayBeLogged(block));
     }
 
-    /** How many entries the base has applied. It falls when a damaged base is rebuilt. */
+    /** How many entries have been applied. After a start or damage it is low, until {@link #recover} is done. */
     public long settledCount() {
         return shelf.holdings().progress().count();
     }

@@ -17,29 +17,35 @@ import tipfleet.ledger.Hash;
  * @param origin the parent of the ledger's first block, or null until it is known
  * @param base null while the base cannot be opened
  */
-record Holdings(@Nullable Hash origin, @Nullable BaseView base, Map<Hash, IndexedBlock> unsettled) {
+record Holdings(@Nullable Hash origin, @Nullable BaseView base, Batch batch, Map<Hash, IndexedBlock> unsettled) {
     Holdings withOrigin(Hash hash) {
-        return new Holdings(hash, base, unsettled);
+        return new Holdings(hash, base, batch, unsettled);
     }
 
+    /** The batch starts again: it is in the new view, or else it will be replayed from the log. */
     Holdings withBase(@Nullable BaseView view) {
-        return new Holdings(origin, view, unsettled);
+        return new Holdings(origin, view, Batch.over(view == null ? Progress.NONE : view.progress()), unsettled);
+    }
+
+    Holdings withSettled(Settled entry, @Nullable IndexedBlock block) {
+        return new Holdings(origin, base, batch.with(entry, block), unsettled)
+                .without(entry.block().hash());
     }
 
     Holdings with(IndexedBlock block) {
         Map<Hash, IndexedBlock> more = new HashMap<>(unsettled);
         more.put(block.info().hash(), block);
-        return new Holdings(origin, base, more);
+        return new Holdings(origin, base, batch, more);
     }
 
     Holdings without(Hash block) {
         Map<Hash, IndexedBlock> fewer = new HashMap<>(unsettled);
         fewer.remove(block);
-        return new Holdings(origin, base, fewer);
+        return new Holdings(origin, base, batch, fewer);
     }
 
     Progress progress() {
-        return base == null ? Progress.NONE : base.progress();
+        return batch.progress();
     }
 
     /** Parents before their children. */
@@ -50,13 +56,13 @@ record Holdings(@Nullable Hash origin, @Nullable BaseView base, Map<Hash, Indexe
                 .toList();
     }
 
-    /** The unsettled blocks from this one down to the base, newest first; or null if it is not held. */
+    /** The unsettled blocks from this one down to the settled ones, newest first; or null if it is not held. */
     @Nullable
     List<IndexedBlock> chain(Hash hash, BlockFiles files) {
         if (base == null || !base.isSound()) {
             return null;
         }
-        Settled top = base.progress().top();
+        Settled top = progress().top();
         Hash root = top == null ? origin : top.block().hash();
         List<IndexedBlock> chain = new ArrayList<>();
         for (Hash next = hash; !next.equals(root); next = chain.getLast().info().parent()) {

@@ -17,7 +17,7 @@ import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Hash;
 
 /**
- * One chain of unsettled blocks over one view of the base. A read tries the blocks from the newest down, then the base.
+ * One chain of indexed blocks over one view of the base. A read tries the blocks from the newest down, then the base.
  *
  * <pre>
  * base (heights ..7) - 8 - 9 - 10      the layers of block 10
@@ -91,7 +91,7 @@ final class Layers {
         Key key = Key.of(hash);
         for (IndexedBlock block : newestFirst) {
             try {
-                ByteBuffer position = block.index().transaction(key);
+                ByteBuffer position = block.index().transactions().get(key);
                 if (position != null) {
                     return block.file().transaction(position.getInt(), StoredTransaction::new);
                 }
@@ -116,7 +116,7 @@ final class Layers {
         Key key = Key.of(address);
         for (int i = firstAtOrBelow(height); i < newestFirst.length; i++) {
             try {
-                ByteBuffer state = newestFirst[i].index().account(key);
+                ByteBuffer state = newestFirst[i].index().accounts().get(key);
                 if (state != null) {
                     return Fields.getState(state, address);
                 }
@@ -138,7 +138,7 @@ final class Layers {
             BlockFile file = newestFirst[i].file();
             int before = file.info().height() == beforeHeight ? boundary : END;
             try {
-                if (!newestFirst[i].index().history(key, before, reader(file, wantsMore))) {
+                if (!newestFirst[i].index().visitHistory(key, before, reader(file, wantsMore))) {
                     return;
                 }
             } catch (IOException e) {

@@ -8,19 +8,21 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.blockfile.BlockIndex;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
 
 /**
  * Writes the settled log and the base, and repairs each from the other.
  *
- * <p>An entry goes through three steps: it is synced to the log, it is merged into the base, and its block's marker is
- * removed. So the base is never ahead of an undamaged log, and whatever it lacks after a crash or a wipe is replayed from
- * this disk.
+ * <p>An entry goes through three steps: it is synced to the log, it is merged into the base with the rest of its {@link
+ * Batch}, and its block's marker is removed. So the base is never ahead of an undamaged log, and whatever it lacks after a
+ * restart or a wipe is replayed from this disk.
  */
 final class Settler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
+
+    /** Room for RocksDB's manifest and options files. A table is under half the size of its blocks, as a rule. */
+    private static final long SPARE_BYTES = 1 << 20;
 
     private final StoreFolder folder;
     private final StoreSettings settings;
@@ -68,6 +70,7 @@ final class Settler implements AutoCloseable {
         if (logged != null && !logged.equals(entry)) {
             throw new IllegalArgumentException("entry " + entry + " contradicts the stored " + logged);
         }
+        mergeIfFull(base);
         if (logged == null) {
             if (!entry.abandoned()
                     && !entry.block().equals(shelf.info(entry.block().hash()))) {
@@ -75,7 +78,7 @@ final class Settler implements AutoCloseable {
             }
             log.write(entry);
         }
-        merge(base, entry);
+        apply(entry);
     }
 
     synchronized boolean recover() throws IOException {
@@ -84,24 +87,22 @@ final class Settler implements AutoCloseable {
             reopen();
             return true;
         }
-        long merged = shelf.holdings().progress().count();
-        Long record = merged > log.count() ? Long.valueOf(log.count()) : damagedRecords.pollFirst();
+        long applied = shelf.holdings().progress().count();
+        Long record = applied > log.count() ? Long.valueOf(log.count()) : damagedRecords.pollFirst();
         if (record != null) {
-            repairRecord(record, merged);
+            repairRecord(record, applied);
             return true;
         }
-        if (merged == log.count()) {
+        if (applied == log.count()) {
             return false;
         }
-        Settled next = read(merged);
+        Settled next = read(applied);
         if (next == null) {
             return true;
         }
-        if (files.isDamaged(next.block().hash()) && !next.abandoned()) {
-            return false;
-        }
         try {
-            merge(base, next);
+            mergeIfFull(base);
+            apply(next);
             return true;
         } catch (DamagedDataException e) {
             return false;
@@ -121,20 +122,20 @@ final class Settler implements AutoCloseable {
 
     boolean isRecovering(Holdings holdings) {
         BaseView view = holdings.base();
-        return view == null || !view.isSound() || view.progress().count() < Math.min(loggedAtOpening, log.count());
+        return view == null || !view.isSound() || holdings.progress().count() < Math.min(loggedAtOpening, log.count());
     }
 
     /** Whether a block that is not in the base might be in the log all the same. */
     boolean mayBeLogged(BlockInfo block) {
         Holdings holdings = shelf.holdings();
         BaseView view = holdings.base();
-        long merged = holdings.progress().count();
-        long pending = log.count() - merged;
+        long applied = holdings.progress().count();
+        long pending = log.count() - applied;
         if (view == null || !view.isSound() || pending > 1) {
             return true;
         }
         try {
-            Settled next = pending == 1 ? log.read(merged) : null;
+            Settled next = pending == 1 ? log.read(applied) : null;
             return pending == 1 && (next == null || next.block().hash().equals(block.hash()));
         } catch (IOException e) {
             return true;
@@ -147,29 +148,50 @@ final class Settler implements AutoCloseable {
         closeBase();
     }
 
-    private void merge(Base into, Settled entry) throws IOException {
-        BlockInfo block = entry.block();
-        folder.requireRoom(block.sizeBytes() + settings.writeBufferBytes());
+    private void mergeIfFull(Base into) throws IOException {
+        Batch batch = shelf.holdings().batch();
+        if (batch.isFull(settings.batchBytes())) {
+            batch.finalBlocks().forEach(block -> requireUndamaged(block.info()));
+            folder.requireRoom(batch.bytes() / 2 + SPARE_BYTES);
+            into.merge(batch);
+            shelf.advance(
+                    into.view(), batch.entries().stream().map(Settled::block).toList());
+        }
+    }
+
+    private void apply(Settled entry) throws IOException {
         if (entry.abandoned()) {
             shelf.expect(entry);
         }
-        into.merge(entry, entry.abandoned() ? null : index(block));
-        shelf.advance(into.view(), List.of(block));
+        shelf.settle(entry, entry.abandoned() ? null : indexed(entry.block()));
     }
 
-    private BlockIndex index(BlockInfo block) {
+    private IndexedBlock indexed(BlockInfo block) {
         IndexedBlock loaded = shelf.holdings().unsettled().get(block.hash());
+        if (loaded != null && loaded.info().equals(block)) {
+            return loaded;
+        }
+        requireUndamaged(block);
         try {
-            return (loaded != null && loaded.info().equals(block) ? loaded : files.index(block)).index();
+            return files.index(block);
         } catch (IOException e) {
             throw files.failed(block, e);
         }
     }
 
-    /** The base has a copy of each record that it has merged. Without one, the rest must come from a peer. */
-    private void repairRecord(long sequence, long merged) throws IOException {
+    private void requireUndamaged(BlockInfo block) {
+        if (files.isDamaged(block.hash())) {
+            throw new DamagedDataException("block " + block + " must be fetched again", null);
+        }
+    }
+
+    /** The base or the batch has a copy of each record that has been applied. Without one, the rest must come from a peer. */
+    private void repairRecord(long sequence, long applied) throws IOException {
         BaseView view = shelf.holdings().base();
-        if (sequence < merged && view != null) {
+        Settled batched = shelf.holdings().batch().entry(sequence);
+        if (batched != null) {
+            log.write(batched);
+        } else if (sequence < applied && view != null) {
             try {
                 log.write(Objects.requireNonNull(view.entry(sequence)));
             } catch (DamagedDataException e) {
@@ -190,7 +212,7 @@ final class Settler implements AutoCloseable {
             StoreFolder.deleteTree(folder.base());
         } else if (base != null) {
             // An open base can still be read. Give it up only when opening it again is likely to work.
-            folder.requireRoom(2 * settings.writeBufferBytes());
+            folder.requireRoom(SPARE_BYTES);
             closeBase();
         }
         base = Base.open(folder, settings, files, onDamage);

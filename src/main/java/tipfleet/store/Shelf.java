@@ -28,7 +28,7 @@ final class Shelf {
         this.files = files;
         Map<Hash, IndexedBlock> unsettled = new HashMap<>();
         files.loadUnsettled().forEach(block -> unsettled.put(block.info().hash(), block));
-        holdings = new Holdings(null, null, unsettled);
+        holdings = new Holdings(null, null, Batch.over(Progress.NONE), unsettled);
     }
 
     Holdings holdings() {
@@ -91,11 +91,13 @@ final class Shelf {
             before.base().close();
         }
         for (BlockInfo block : settled) {
-            IndexedBlock marked = before.unsettled().get(block.hash());
-            if (marked != null) {
-                files.unmark(marked.info());
-            }
+            files.unmark(block);
         }
+    }
+
+    /** Moves a block that is in the log to the batch. It is null for an abandoned entry. */
+    synchronized void settle(Settled entry, @Nullable IndexedBlock block) {
+        change(now -> now.withSettled(entry, block));
     }
 
     /** Any stored block, damaged or not. */
@@ -123,6 +125,7 @@ final class Shelf {
                 return null;
             }
             if (base.tryRetain()) {
+                chain.addAll(now.batch().finalBlocks().reversed());
                 return new Layers(block.header(), chain, base, files);
             }
         }
@@ -130,16 +133,21 @@ final class Shelf {
 
     /** Null also when the base cannot say; the damage is then on record, and rebuilding it will sort the block out. */
     private @Nullable Settled settled(Hash hash) {
-        for (BaseView base = holdings.base(); base != null; base = holdings.base()) {
+        while (true) {
+            Holdings now = holdings;
+            Settled batched = now.batch().entry(hash);
+            BaseView base = now.base();
+            if (batched != null || base == null) {
+                return batched;
+            }
             if (base.tryRetain()) {
-                try (BaseView view = base) {
-                    return view.entry(hash);
+                try (base) {
+                    return base.entry(hash);
                 } catch (DamagedDataException e) {
                     return null;
                 }
             }
         }
-        return null;
     }
 
     private void change(UnaryOperator<Holdings> change) {

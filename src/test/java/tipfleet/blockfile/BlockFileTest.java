@@ -77,13 +77,13 @@ class BlockFileTest {
 
         reads.clear();
         for (int i = 0; i < count; i++) {
-            assertThat(index.transaction(Key.of(new Hash(0, 0, 0, i)))).isNotNull();
+            assertThat(index.transactions().get(Key.of(new Hash(0, 0, 0, i)))).isNotNull();
         }
         assertThat(reads).hasSize(count);
 
         reads.clear();
         for (int i = count; i < 2 * count; i++) {
-            assertThat(index.transaction(Key.of(new Hash(0, 0, 0, i)))).isNull();
+            assertThat(index.transactions().get(Key.of(new Hash(0, 0, 0, i)))).isNull();
         }
         assertThat(reads).hasSizeLessThan(count / 100);
     }
@@ -138,8 +138,11 @@ class BlockFileTest {
 
     private static void readEverything(BlockFile file) throws IOException {
         file.decode();
-        file.loadIndex().scanHistory((_, _, _, _) -> {});
-        file.loadIndex().scanTransactions((_, _, _, _) -> {});
+        for (Table table : List.of(file.loadIndex().history(), file.loadIndex().transactions())) {
+            for (Table.Cursor entry = table.cursor(); entry.next(); ) {
+                assertThat(entry.name().hasRemaining()).isTrue();
+            }
+        }
     }
 
     private static Block roundTrip(Block block, Path file) throws IOException {

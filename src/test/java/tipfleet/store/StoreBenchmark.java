@@ -87,7 +87,11 @@ final class StoreBenchmark implements Callable<Integer> {
         BlockStore store = BlockStore.open(directory, StoreSettings.DEFAULT, () -> {});
         store.begin(ORIGIN);
         for (boolean more = true; more; ) {
-            more = store.recover();
+            try {
+                more = store.recover();
+            } catch (IOException e) {
+                waitOut(e);
+            }
         }
         return store;
     }
@@ -150,11 +154,16 @@ final class StoreBenchmark implements Callable<Integer> {
             try {
                 store.settle(new Settled(store.settledCount(), block, false));
                 return;
-            } catch (DiskFullException e) {
-                throw e;
             } catch (IOException e) {
-                System.out.println(e.getMessage());
+                waitOut(e);
             }
+        }
+    }
+
+    /** Merges are refused while compactions are behind. */
+    private static void waitOut(IOException refusal) throws IOException {
+        if (!String.valueOf(refusal.getMessage()).contains("compactions")) {
+            throw refusal;
         }
     }
 

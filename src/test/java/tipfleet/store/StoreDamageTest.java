@@ -145,6 +145,10 @@ class StoreDamageTest {
         assertWhole();
 
         restartAfter(() -> Files.delete(folder.log()));
+        assertThat(store.settled(0, 100)).isNotEmpty().isEqualTo(log.subList(0, (int) store.settledCount()));
+        for (Settled unmerged : log.subList((int) store.settledCount(), SETTLED)) {
+            store.settle(unmerged);
+        }
         assertWhole();
     }
 

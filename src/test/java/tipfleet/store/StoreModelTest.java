@@ -137,7 +137,7 @@ class StoreModelTest {
             }
             Settled entry = new Settled(log.size(), EncodedBlock.of(block).info(), abandoned);
             if (random.nextInt(6) == 0) {
-                crash(() -> store.settle(entry), List.of("settled.log", "base", "unsettled"));
+                crash(() -> store.settle(entry), List.of("base", "unsettled", "settled.log"));
             }
             if (store.settledCount() == entry.sequence()) {
                 store.settle(entry);
@@ -157,7 +157,7 @@ class StoreModelTest {
                 StoreFolder.deleteTree(target);
                 Stores.copy(StoreFolder.in(data).root().resolve(part), target);
             }
-            if (done == 0) {
+            if (done < partsInOrder.size()) {
                 byte[] torn = new byte[random.nextBoolean() ? SettledRecord.BYTES : 17];
                 Files.write(StoreFolder.in(image).log(), torn, StandardOpenOption.APPEND);
             }
