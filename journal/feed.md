@@ -1,0 +1,71 @@
+# The feed
+
+## Knowing old blocks without keeping state
+
+Posting any known block again must give 202, and a known hash with other content must be refused, even at a new height.
+The coordinator remembers only its tree and the last 64 settled blocks, and the feed may be wiped at any time.
+
+| Option | Cost |
+| --- | --- |
+| An index at the feed, rebuilt from a replica's settled log | It grows by 43,200 entries a day, and a wiped feed must read all of it before it takes a block. |
+| Ask replicas about every hash that the chain does not know | One round trip for each new block, and no publishing while no replica has all of history. |
+
+We built only the second. The feed asks its four sinks at once and takes the first answer, so a paused one costs nothing.
+When none can answer, it gives 503 rather than guess: registering a reused hash would give one name two contents.
+
+One case needed care. A replica can still have a block that was never served and that the coordinator has dropped. Calling
+that "known" would leave its child with `unknown_parent` for ever. Such a block hangs from the tree, as no settled block
+does, so the feed registers it again.
+
+## Order: sync, offer, register
+
+A 202 promises a durable copy, so the file is synced before the coordinator hears of it. It is offered to the relay before
+registering, because replicas ask the moment they hear. The feed leaves every verdict but a conflict to the coordinator,
+as its own copy of the chain can come from a deposed leader. The price is that a refused block is written and deleted.
+
+A registration whose answer is lost may still commit, so files are kept for 20 s after a post or a restart, whatever the
+chain says.
+
+## `?wait=tip` answered too early
+
+The first version answered when the tip's log entry committed. The fork test with real processes failed on its second
+block: under leases the entry commits before the handover, and a read sent after the 202 still named the old tip. The feed
+first waited the longest possible lead, 250 ms. Now the leader says how long is left, and the feed waits that.
+
+An abandoned block gets 202 with `"status": "abandoned"`, since the publisher's question is whether it may drop the block.
+
+## Memory
+
+Bodies are parsed as they arrive, but the block, its indexes and its file are in memory together. A count of requests
+bounds nothing when one can be 256 MB, so the feed budgets bytes, and refuses with 429 instead of queueing.
+
+| Request | Peak resident memory, 3 GB heap |
+| --- | --- |
+| 255 MB of accounts, then 245 MB of transactions, G1 | 2.2 GB |
+| The same, serial collector | 1.9 GB |
+| One `ethereum` member of 252 MB, copied at each level of nesting and refused afterwards | 3.1 GB |
+| The same, refused at 16 MiB while reading | No rise |
+
+A binary account takes as few as 30 bytes against 80 in JSON, so binary bytes count three times.
+
+## Time
+
+The target was well under 2 s for a full-size JSON block. The host was shared (load 25 to 100), and it shows.
+
+We expected parsing to dominate. For 37 MB of JSON it took 150 to 250 ms of CPU, and encoding took 430 to 900 ms, much of
+it in sorting addresses through pointers. Sorting packed keys brought that to about 300 ms in the same harness.
+
+We chose G1 for short pauses, with a small initial heap. On one core a block then cost 1.4 to 2.0 s of CPU, against 0.6 to
+1.0 s with the serial collector and a large young generation. Later runs gave G1 the same young generation and could not
+tell the two apart, so its size probably mattered more than the collector. Huge pages made no clear difference. Compiling
+with C1 only cut the first block from 5 or 6 s of CPU to 3.3 s, and doubled the later ones.
+
+On one pinned core, a post takes 0.9 s at the median once warm. **The first two after a start miss the target**, at 4.0 and
+2.7 s, because the compiler shares the core.
+
+## Bad input
+
+Fuzzing found the JSON library's advice about its own options ("enable `JsonReadFeature...`") in our errors, and filtering
+it by pattern kept missing cases. Syntax errors now give the field, line and column only. Of 45 variants of a block as
+people and other programs might save it, 15 gave the same answer as the original and 30 were refused with the field or the
+place named. None was accepted as something else.
