@@ -45,6 +45,7 @@ public final class QueryServer implements AutoCloseable {
                 StreamSupport.stream(loops.spliterator(), false).toList();
         for (EventExecutor loop : executors) {
             long share = service.limits.bufferedBytes() / executors.size();
+            loop.execute(ShortSlices::forCallingThread);
             dispatchers.put(loop, new Dispatcher(service, (EventLoop) loop, share));
         }
         try {
@@ -81,7 +82,7 @@ public final class QueryServer implements AutoCloseable {
         dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher::wakeStreams));
     }
 
-    /** Runs the query path over a pinned snapshot for {@code budget}, so that it is compiled. No client sees it. */
+    /** Runs the query path over a pinned snapshot until it is compiled, or {@code budget} is spent. No client sees it. */
     public static void warmUp(Snapshot snapshot, Duration budget) {
         WarmUp.run(snapshot, budget);
     }

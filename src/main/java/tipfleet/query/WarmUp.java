@@ -7,11 +7,15 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +29,7 @@ import tipfleet.ledger.Address;
 import tipfleet.ledger.BlockHeader;
 import tipfleet.ledger.Hash;
 import tipfleet.net.Transport;
+import tipfleet.node.LowPriority;
 import tipfleet.store.DamagedDataException;
 import tipfleet.store.Snapshot;
 import tipfleet.store.StoredTransaction;
@@ -35,6 +40,13 @@ import tipfleet.store.StoredTransaction;
  */
 final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final int NICE = 5;
+
+    /** Code that runs once a round has reached the optimising compiler by then, at the replica's thresholds. */
+    private static final int FEWEST_ROUNDS = 3000;
+
+    private static final int ROUNDS_PER_CHECK = 1000;
+    private static final int QUIET_MILLIS = 100;
     private static final int BLOCKS_BACK = 64;
     private static final int READ_TIMEOUT_MILLIS = 10_000;
 
@@ -53,7 +65,17 @@ final class WarmUp {
     }
 
     static void run(Snapshot snapshot, Duration budget) {
+        // Both ends yield to the compiler, which on one core is what the warm-up is waiting for.
+        ThreadFactory threads = LowPriority.threads("warm-up", NICE);
         long deadlineNanos = System.nanoTime() + budget.toNanos();
+        CompletableFuture.runAsync(
+                        () -> serveAndAsk(snapshot, deadlineNanos),
+                        task -> threads.newThread(task).start())
+                .join();
+    }
+
+    /** The server's loop is started from this thread, and so inherits its priority. */
+    private static void serveAndAsk(Snapshot snapshot, long deadlineNanos) {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         Endpoint anyPort = new Endpoint(loopback.getHostAddress(), 0);
         EventLoopGroup loops = Transport.eventLoops("warm-up", 1);
@@ -66,15 +88,28 @@ final class WarmUp {
             WarmUp warmUp = new WarmUp(snapshot);
             warmUp.exchange(socket, List.of("/metrics"));
             server.stopListening();
-            while (System.nanoTime() - deadlineNanos < 0) {
-                warmUp.exchange(socket, warmUp.targets());
-            }
+            warmUp.askUntilCompiled(socket, deadlineNanos);
         } catch (IOException e) {
             throw new UncheckedIOException("the warm-up lost its own connection", e);
         } catch (DamagedDataException e) {
             LOG.warn("Warm-up cut short: {}", e.getMessage());
         } finally {
             Transport.stop(loops);
+        }
+    }
+
+    private void askUntilCompiled(Socket socket, long deadlineNanos) throws IOException {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        long compilingMillis = 0;
+        for (int round = 1; System.nanoTime() - deadlineNanos < 0; round++) {
+            exchange(socket, targets());
+            if (round % ROUNDS_PER_CHECK == 0) {
+                long before = compilingMillis;
+                compilingMillis = compiler.getTotalCompilationTime();
+                if (round >= FEWEST_ROUNDS && compilingMillis - before < QUIET_MILLIS) {
+                    return;
+                }
+            }
         }
     }
 
@@ -134,21 +169,33 @@ final class WarmUp {
 
     /** Stands in for the rest of the replica. Damage is left for real queries to meet and report. */
     private static final class Stand implements TipGate, RpcHandler {
-        private final Admitted admitted;
+        private static final int REQUESTS_PER_TIP = 500;
+
+        private final Snapshot snapshot;
+        private final BlockInfo block;
+        private Admitted admitted;
+        private long requests;
 
         Stand(Snapshot snapshot) {
-            BlockHeader header = snapshot.header();
-            admitted = new Admitted(new Tip(0, new BlockInfo(header, 0, header.hash()), header.height()), snapshot);
+            this.snapshot = snapshot;
+            block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
+            admitted = nextTip();
         }
 
+        /** Fails now and then, or the first real handover would be a surprise that throws compiled code away. */
         @Override
         public @Nullable Admitted tryAdmit() {
-            return admitted.snapshot().tryRetain() ? admitted : null;
+            return ++requests % REQUESTS_PER_TIP != 0 && snapshot.tryRetain() ? admitted : null;
         }
 
         @Override
         public void admit(Consumer<Admission> callback) {
-            callback.accept(Refusals.NOT_READY);
+            admitted = nextTip();
+            callback.accept(snapshot.tryRetain() ? admitted : Refusals.NOT_READY);
+        }
+
+        private Admitted nextTip() {
+            return new Admitted(new Tip(requests, block, block.height()), snapshot);
         }
 
         @Override
