@@ -33,7 +33,7 @@ Milliseconds to the median and the last healthy replica, means of five seeds:
 | 1,000, 10% dead | 739, 1101 | 609, 890 | 387, 455 | **351, 448** |
 
 Striped trees win by 60 to 75 ms when nothing is wrong, because pushing saves a round trip at each hop. We kept the mesh.
-Among 400 machines something is usually wrong; with a fault the trees leave their last replica 130 to 280 ms behind the
+Among 400 machines something is usually wrong, and then striped trees leave their last replica 130 to 280 ms behind the
 median, which uses up much of the benching grace, while the mesh leaves it 10 ms behind, or 25 to 100 ms with a tenth
 dead. The mesh also has no repair step to get wrong, opens no connection in a hurry (on large clusters the first packet
 to a cold peer can take seconds), and serves catch-up with the same code.
