@@ -41,9 +41,9 @@ final class ReplicaOptions {
 
     @Option(
             names = "--warm-up",
-            defaultValue = "2s",
+            defaultValue = "5s",
             paramLabel = "TIME",
-            description = "How long to exercise the query path before joining a fleet that is serving.")
+            description = "The longest time to exercise the query path before joining a fleet that is serving.")
     private Duration warmUp;
 
     @Option(
