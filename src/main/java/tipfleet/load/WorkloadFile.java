@@ -35,7 +35,7 @@ public record WorkloadFile(Workload workload, LedgerChoices ledger) {
     private static final List<String> LEDGER_NAMES =
             List.of("seed", "block-size", "block-interval", "fork-percent", "accounts");
 
-    /** As if the file were empty. */
+    /** For when no file is given. */
     public static WorkloadFile of(Workload defaults) {
         return new WorkloadFile(defaults, LedgerChoices.NONE);
     }
@@ -59,6 +59,9 @@ public record WorkloadFile(Workload workload, LedgerChoices ledger) {
             file = new Section("", YAML.readTree(text), NAMES);
         } catch (JacksonException e) {
             throw new IllegalArgumentException("not one YAML document: " + e.getOriginalMessage(), e);
+        }
+        if (!file.isPresent()) {
+            throw new IllegalArgumentException("the file has no settings");
         }
         if (requireNonNullElse(file.optional("version", Section::wholeNumber), 1L) != 1) {
             throw new IllegalArgumentException("version: this build reads version 1");

@@ -43,8 +43,9 @@ class WorkloadFileTest {
     }
 
     @Test
-    void aFileOfCommentsChangesNothing() {
-        assertThat(WorkloadFile.parse("# nothing yet\n", DEFAULTS)).isEqualTo(WorkloadFile.of(DEFAULTS));
+    void anEmptyFileIsNotTakenForTheDefaults() {
+        assertThatThrownBy(() -> WorkloadFile.parse("# nothing yet\n", DEFAULTS))
+                .hasMessage("the file has no settings");
     }
 
     @ParameterizedTest
