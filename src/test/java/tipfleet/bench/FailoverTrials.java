@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,6 +30,7 @@ import tipfleet.net.ApiClient;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.report.Count;
+import tipfleet.report.Line;
 import tipfleet.report.Report;
 import tipfleet.report.ReportText;
 import tipfleet.report.Results;
@@ -37,7 +39,7 @@ import tipfleet.synthetic.FeedDestination;
 import tipfleet.synthetic.LedgerSettings;
 import tipfleet.synthetic.Publisher;
 
-/** Compares the ways of reading the tip on real processes. It measures and asserts nothing, so it is no test. */
+/** Compares the ways of reading the tip on real processes. It only measures, so it is no test. */
 @Command(name = "failover-trials", mixinStandardHelpOptions = true, showDefaultValues = true)
 final class FailoverTrials implements Callable<Integer> {
     private static final int REPLICAS = 5;
@@ -56,7 +58,7 @@ final class FailoverTrials implements Callable<Integer> {
     @Option(names = "--trial-rate", defaultValue = "2000", description = "Requests a second during the trials.")
     private int trialRate;
 
-    @Option(names = "--rates", split = ",", defaultValue = "1000,40000", description = "Rates to run with no fault.")
+    @Option(names = "--rates", split = ",", defaultValue = "1000,30000", description = "Rates to run with no fault.")
     private List<Integer> rates;
 
     @Option(names = "--seconds", defaultValue = "30", description = "The time at each of those rates.")
@@ -68,7 +70,7 @@ final class FailoverTrials implements Callable<Integer> {
     @Option(names = "--dir", defaultValue = "${sys:java.io.tmpdir}", description = "Where to make the fleet's folder.")
     private Path parent;
 
-    private final Meter meter = new Meter();
+    private final List<Line> published = new CopyOnWriteArrayList<>();
     private LocalFleet fleet;
     private AdminClient admin;
     private List<URI> replicas;
@@ -81,7 +83,7 @@ final class FailoverTrials implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var log = new PublishLog(meter::notePublished, null);
+        var log = new PublishLog(published::add, null);
         try (var scratch = Scratch.create(parent, 1_000_000_000);
                 var running = LocalFleet.start(FleetSettings.onFreePorts(scratch.directory(), REPLICAS, COORDINATORS)
                         .with(Role.REPLICA, "--tip-read", mode.toString()));
@@ -92,20 +94,26 @@ final class FailoverTrials implements Callable<Integer> {
             admin = new AdminClient(api, urls(Role.COORDINATOR));
             replicas = urls(Role.REPLICA);
             try (var ledger = FollowedLedger.of(replicas, LONGEST_TRIAL.multipliedBy(trials))) {
+                boolean right = true;
                 for (int rate : rates) {
-                    runCalmly(ledger, rate);
+                    right &= runCalmly(ledger, rate);
                 }
-                return (trials == 0 || runTrials(ledger)) && meter.everyAnswerRight() ? 0 : 1;
+                return (trials == 0 || runTrials(ledger)) && right ? 0 : 1;
             }
         }
     }
 
-    private void runCalmly(FollowedLedger ledger, int rate) throws IOException, InterruptedException {
-        meter.measure(ledger, replicas, Workload.standard(rate, Duration.ofSeconds(1), WARM_UP), line -> {});
-        var leader = new MetricsSince(List.of(awaitWholeFleet().url()));
-        var servers = new MetricsSince(replicas);
-        var workload = Workload.standard(rate, Duration.ofSeconds(seconds), Duration.ZERO);
-        Report report = meter.measure(ledger, replicas, workload, line -> {});
+    private boolean runCalmly(FollowedLedger ledger, int rate) throws IOException, InterruptedException {
+        var results = new Results();
+        MetricsSince leader;
+        MetricsSince servers;
+        try (var run = warmUp(ledger, rate, Duration.ofSeconds(seconds), results)) {
+            leader = new MetricsSince(List.of(awaitWholeFleet().url()));
+            servers = new MetricsSince(replicas);
+            run.await();
+        }
+        published.forEach(results.newSource()::add);
+        Report report = results.report(List.of());
         double waited = servers.rise("tipfleet_query_gate_wait_seconds_count");
         System.out.printf(
                 "%s at %,d requests/s: the leader receives %.0f and sends %.0f messages a second. Of %,d requests,"
@@ -118,16 +126,14 @@ final class FailoverTrials implements Callable<Integer> {
                 waited,
                 waited - servers.rise("tipfleet_query_gate_wait_seconds_bucket{le=\"0.005\"}"),
                 ReportText.of(report));
+        return report.everyAnswerRight();
     }
 
     private boolean runTrials(FollowedLedger ledger) throws IOException, InterruptedException {
-        var workload = Workload.standard(trialRate, LONGEST_TRIAL.multipliedBy(trials), WARM_UP);
-        var settings = new LoadSettings(replicas, workload, seed, 1, Patience.STANDARD, null, null);
         var results = new Results();
         var ranges = new ArrayList<TimeRange>();
         var random = new Random(seed);
-        try (var run = LoadRun.start(settings, ledger, results.newSource()::add)) {
-            Thread.sleep(Duration.between(Instant.now(), run.measuredFrom()));
+        try (var run = warmUp(ledger, trialRate, LONGEST_TRIAL.multipliedBy(trials), results)) {
             for (int trial = 0; trial < trials; trial++) {
                 LocalNode leader = awaitWholeFleet();
                 Thread.sleep(1000 + random.nextLong(LEDGER.interval().toMillis()));
@@ -141,6 +147,17 @@ final class FailoverTrials implements Callable<Integer> {
         printTrial(report.whole());
         report.problems().forEach(System.out::println);
         return report.everyAnswerRight();
+    }
+
+    /** Starts a load, and returns when its measured time begins. */
+    private LoadRun warmUp(FollowedLedger ledger, int rate, Duration duration, Results results)
+            throws IOException, InterruptedException {
+        var workload = Workload.standard(rate, duration, WARM_UP);
+        var settings = new LoadSettings(
+                replicas, workload, seed, LoadSettings.threadsFor(workload), Patience.STANDARD, null, null);
+        var run = LoadRun.start(settings, ledger, results.newSource()::add);
+        Thread.sleep(Duration.between(Instant.now(), run.measuredFrom()));
+        return run;
     }
 
     private static String strike(LocalNode leader, boolean kill) throws IOException, InterruptedException {
