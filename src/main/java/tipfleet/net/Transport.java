@@ -8,10 +8,15 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
+import io.netty.util.concurrent.EventExecutorChooserFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tipfleet.node.SetupException;
@@ -24,8 +29,14 @@ public final class Transport {
     private Transport() {}
 
     public static EventLoopGroup eventLoops(String name, int threads) {
+        return eventLoops(name, threads, DefaultEventExecutorChooserFactory.INSTANCE);
+    }
+
+    /** Loops that share out new channels as {@code chooser} says, and not in turn. */
+    public static EventLoopGroup eventLoops(String name, int threads, EventExecutorChooserFactory chooser) {
+        ThreadFactory named = Thread.ofPlatform().daemon().name(name + "-", 0).factory();
         return new MultiThreadIoEventLoopGroup(
-                threads, Thread.ofPlatform().daemon().name(name + "-", 0).factory(), EpollIoHandler.newFactory());
+                threads, new ThreadPerTaskExecutor(named), chooser, EpollIoHandler.newFactory());
     }
 
     /** Stops the loops without Netty's two-second quiet period. */
@@ -39,6 +50,10 @@ public final class Transport {
                 .group(loops)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                // Netty's default is 16 for each turn of the loop, and a loop with thousands of links turns slowly.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(256))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(initializer(accepted))
                 .bind(address)
