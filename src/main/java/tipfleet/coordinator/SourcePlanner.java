@@ -7,6 +7,8 @@ import java.util.concurrent.Executor;
 import tipfleet.chain.Sources;
 import tipfleet.node.Lifecycle;
 import tipfleet.protocol.leader.Coordinator;
+import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.leader.FleetStatus.Wait;
 import tipfleet.protocol.leader.LivePeers;
 import tipfleet.raft.Scheduler;
 import tipfleet.relay.Topology;
@@ -18,16 +20,22 @@ final class SourcePlanner {
     /** After a plan, rest this many times as long as it took: a storm in a large fleet then costs a bounded share. */
     private static final int REST_FACTOR = 4;
 
+    /** Longer than a block, or the first of a fork's burst, takes to reach most replicas. */
+    private static final long STUCK_NANOS = MILLISECONDS.toNanos(1_500);
+
     private final Coordinator coordinator;
     private final Scheduler thread;
     private final Executor planning;
     private boolean stale;
     private boolean busy;
+    private int feedTurn;
+    private int stuckChecks;
 
     SourcePlanner(Coordinator coordinator, Scheduler thread, Executor planning) {
         this.coordinator = coordinator;
         this.thread = thread;
         this.planning = planning;
+        thread.schedule(this::watchSpread, STUCK_NANOS);
     }
 
     void peersChanged() {
@@ -38,6 +46,23 @@ final class SourcePlanner {
         }
     }
 
+    /**
+     * Every block enters the fleet through the feed's few sinks. If just those have full disks, or have lost their way to
+     * the feed, no replica gets ahead of another and nobody is benched. So while blocks fail to spread, others get a turn.
+     */
+    private void watchSpread() {
+        FleetStatus.Leading leading = coordinator.status(thread.nanos()).leading();
+        boolean stuck = leading != null
+                && leading.waitingNanos() >= STUCK_NANOS
+                && (leading.waitingFor() == Wait.COPIES || leading.waitingFor() == Wait.MOST_REPLICAS);
+        stuckChecks = stuck ? stuckChecks + 1 : 0;
+        if (stuckChecks > 1) {
+            feedTurn++;
+            peersChanged();
+        }
+        thread.schedule(this::watchSpread, STUCK_NANOS);
+    }
+
     private void planIfStale() {
         busy = stale;
         if (!stale) {
@@ -46,8 +71,9 @@ final class SourcePlanner {
         stale = false;
         long startNanos = thread.nanos();
         LivePeers peers = coordinator.livePeers();
+        int turn = feedTurn;
         planning.execute(Lifecycle.orCrash(() -> {
-            Map<String, Sources> plan = Topology.plan(peers.feeds(), peers.replicas(), peers.serving());
+            Map<String, Sources> plan = Topology.plan(peers.feeds(), peers.replicas(), peers.serving(), turn);
             thread.execute(() -> {
                 coordinator.assignSources(plan);
                 long rest = Math.clamp(REST_FACTOR * (thread.nanos() - startNanos), GATHER_NANOS, 25 * GATHER_NANOS);

@@ -37,11 +37,22 @@ public final class Topology {
      * @param serving the ids of those that serve
      */
     public static Map<String, Sources> plan(Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving) {
-        return plan(feeds, replicas, serving, RINGS, FEED_SINKS);
+        return plan(feeds, replicas, serving, 0);
+    }
+
+    /** Like that plan, but each {@code feedTurn} draws the feed's sinks afresh. No other edge depends on it. */
+    public static Map<String, Sources> plan(
+            Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving, int feedTurn) {
+        return plan(feeds, replicas, serving, feedTurn, RINGS, FEED_SINKS);
     }
 
     static Map<String, Sources> plan(
-            Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving, int rings, int feedSinks) {
+            Collection<Peer> feeds,
+            Collection<Peer> replicas,
+            Set<String> serving,
+            int feedTurn,
+            int rings,
+            int feedSinks) {
         Predicate<Peer> serves = peer -> serving.contains(peer.id());
         Map<String, List<Peer>> relays = new LinkedHashMap<>();
         Map<String, List<Peer>> servers = new LinkedHashMap<>();
@@ -53,7 +64,7 @@ public final class Topology {
             }
         }
         // A replica that is far behind does not fetch new blocks, so it would pass none on.
-        List<Peer> nearFeed = ring(replicas, rings).stream()
+        List<Peer> nearFeed = ring(replicas, rings + feedTurn).stream()
                 .sorted(Comparator.comparing(serves.negate()::test))
                 .limit(feedSinks)
                 .toList();

@@ -1,0 +1,69 @@
+package tipfleet.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.chain.Peer;
+import tipfleet.control.AdminClient;
+import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.LocalFleet;
+import tipfleet.fleet.LocalNode;
+import tipfleet.fleet.Role;
+import tipfleet.net.ApiClient;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.relay.Topology;
+import tipfleet.synthetic.FeedDestination;
+import tipfleet.synthetic.LedgerSettings;
+import tipfleet.synthetic.Publisher;
+
+class FeedSinksIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @Test
+    void theTipMovesThoughEveryReplicaThatPullsFromTheFeedHasAFullDisk(@TempDir Path folder) throws Exception {
+        try (LocalFleet fleet = LocalFleet.open(FleetSettings.onFreePorts(folder, 9, 1));
+                ApiClient api = new ApiClient(fleet.credentials())) {
+            Set<String> sinks = firstSinks(fleet);
+            for (LocalNode node : fleet.nodes()) {
+                List<String> noRoom = sinks.contains(node.id()) ? List.of("--min-free-disk", "1000TB") : List.of();
+                node.start(builder -> builder.command().addAll(noRoom));
+            }
+            fleet.awaitListening();
+            AdminClient admin =
+                    new AdminClient(api, List.of(fleet.node("coordinator-0").url()));
+            await().atMost(PATIENCE).until(() -> admin.fleet().count(ReplicaState.SERVING) == 9);
+
+            LedgerSettings ledger = LedgerSettings.of(1, 2_000, Duration.ofMillis(100));
+            FeedDestination feed = new FeedDestination(api, fleet.feed().url());
+            try (Publisher publisher = Publisher.start(ledger, feed, 1, new Publisher.Listener() {})) {
+                assertThat(publisher.finished()).succeedsWithin(PATIENCE);
+            }
+            assertThat(admin.fleet().replicas())
+                    .filteredOn(replica -> sinks.contains(replica.id()))
+                    .hasSize(4)
+                    .noneMatch(replica -> replica.state() == ReplicaState.SERVING);
+        }
+    }
+
+    private static Set<String> firstSinks(LocalFleet fleet) {
+        List<Peer> replicas =
+                fleet.nodes(Role.REPLICA).stream().map(FeedSinksIT::peer).toList();
+        Set<String> all = replicas.stream().map(Peer::id).collect(Collectors.toSet());
+        Peer feed = peer(fleet.feed());
+        return Topology.plan(List.of(feed), replicas, all).entrySet().stream()
+                .filter(entry -> entry.getValue().relays().contains(feed))
+                .map(entry -> entry.getKey())
+                .collect(Collectors.toSet());
+    }
+
+    private static Peer peer(LocalNode node) {
+        return new Peer(node.id(), node.endpoint(), node.endpoint());
+    }
+}
