@@ -69,13 +69,17 @@ final class CoordinatorHost {
         return member;
     }
 
-    /** Only for events that {@link #handle} runs. */
+    /** Only for events that {@link #post} runs. */
     Coordinator coordinator() {
         return coordinator;
     }
 
-    /** Gives an event the time, and then sets the timer. Only for the event loop. */
-    void handle(LongConsumer event) {
+    /** Queues an event for the coordinator's thread, which gives it the time. A caller's events keep their order. */
+    void post(LongConsumer event) {
+        thread.execute(() -> handle(event));
+    }
+
+    private void handle(LongConsumer event) {
         event.accept(MonotonicClock.nanos());
         long deadline = coordinator.nextDeadlineNanos();
         // A timer that is too early costs one idle tick, which is cheaper than moving it for each renewal.
@@ -157,10 +161,6 @@ final class CoordinatorHost {
 
     private static ApiException notLeading() {
         return new ApiException(503, "no_leader", "the coordinator has no leader just now");
-    }
-
-    private void post(LongConsumer event) {
-        thread.execute(() -> handle(event));
     }
 
     private void tick() {

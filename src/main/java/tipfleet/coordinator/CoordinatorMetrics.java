@@ -1,8 +1,14 @@
 package tipfleet.coordinator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import tipfleet.chain.Registered;
 import tipfleet.chain.Tip;
 import tipfleet.node.Metrics;
@@ -14,6 +20,8 @@ import tipfleet.raft.RaftMember;
 final class CoordinatorMetrics {
     /** Bounds the series that one scrape can name when a whole fleet is slow. */
     private static final int MOST_NAMED = 20;
+
+    private static final String DRAINED = "drained";
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final FleetReporter reporter;
@@ -62,16 +70,18 @@ final class CoordinatorMetrics {
     private void replicas() {
         GaugeWithCallback.builder()
                 .name("tipfleet_fleet_replicas")
-                .help("Replicas by state.")
+                .help("Replicas by state. A drained one counts as that alone, so planned work raises no alert.")
                 .labelNames("state")
                 .callback(gauge -> {
-                    FleetStatus status = reporter.observe().status();
-                    for (ReplicaState state : ReplicaState.values()) {
-                        long count = status.replicas().stream()
-                                .filter(replica -> replica.state() == state)
-                                .count();
-                        gauge.call((double) count, FleetReporter.lowerCase(state));
-                    }
+                    Map<String, Long> counts = reporter.observe().status().replicas().stream()
+                            .collect(groupingBy(
+                                    replica -> replica.drained()
+                                            ? DRAINED
+                                            : replica.state().toString(),
+                                    counting()));
+                    Stream.concat(Arrays.stream(ReplicaState.values()).map(Object::toString), Stream.of(DRAINED))
+                            .forEach(state ->
+                                    gauge.call(counts.getOrDefault(state, 0L).doubleValue(), state));
                 })
                 .register(registry);
         GaugeWithCallback.builder()

@@ -36,7 +36,7 @@ import tipfleet.raft.Scheduler;
  * One coordinator node. It has three busy threads, so that none of their work can delay another's:
  *
  * <ul>
- *   <li>{@code fleet} owns the coordinator and the links from replicas and the feed;
+ *   <li>{@code fleet} owns the coordinator and the links from replicas and the feed, helped by {@link SpillingLoops more loops} in a very large fleet;
  *   <li>{@code peers} carries the links to the other nodes, and answers quorum rounds;
  *   <li>{@code log} runs Raft, and is the only one that waits for the disk.
  * </ul>
@@ -61,8 +61,10 @@ public final class CoordinatorNode implements AutoCloseable {
         MoveRegister moves = new MoveRegister(data.resolve(MOVES_FILE), settings.seats());
         ExecutorService planning = resources.add(Executors.newSingleThreadExecutor(LowPriority.threads("plan", 5)));
         Scheduler logThread = logThread();
-        EventLoop peerLoop = eventLoop("peers");
-        EventLoop fleetLoop = eventLoop("fleet");
+        EventLoop peerLoop = stoppedAtClose(Transport.eventLoops("peers", 1)).next();
+        Traffic traffic = new Traffic();
+        EventLoopGroup fleetLoops = stoppedAtClose(SpillingLoops.create("fleet", traffic.openLinks::sum));
+        EventLoop fleetLoop = fleetLoops.next();
 
         PeerLinks peers = new PeerLinks(
                 network,
@@ -77,11 +79,10 @@ public final class CoordinatorNode implements AutoCloseable {
                 new LoopScheduler(peerLoop),
                 peers::send,
                 new Random());
-        Traffic traffic = new Traffic();
         CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, settings.policy(), group, raft, traffic);
         member = host.member();
         FleetLinks links = new FleetLinks(host, moves.book(), traffic);
-        moves.onChange(() -> fleetLoop.execute(links::announceMoves));
+        moves.onChange(links::announceMoves);
 
         ApiClient api = resources.add(network.apiClient());
         FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api);
@@ -92,7 +93,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics));
         StatusPage.addTo(admin);
 
-        resources.add(network.listen(fleetLoop, Ports.internal(settings.port()), links.offers()));
+        resources.add(network.listen(fleetLoops, Ports.internal(settings.port()), links.offers()));
         peers.start(member, settings.port(), resources);
         member.start();
         admin.start();
@@ -149,10 +150,9 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private EventLoop eventLoop(String name) {
-        EventLoopGroup loops = Transport.eventLoops(name, 1);
+    private EventLoopGroup stoppedAtClose(EventLoopGroup loops) {
         resources.add(() -> Transport.stop(loops));
-        return loops.next();
+        return loops;
     }
 
     private Scheduler logThread() {

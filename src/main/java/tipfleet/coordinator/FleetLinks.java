@@ -1,10 +1,10 @@
 package tipfleet.coordinator;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tipfleet.control.AddressBook;
 import tipfleet.control.CoordinatorLinks;
@@ -21,7 +21,7 @@ import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
 
-/** The links that replicas and the feed dial to this node. Owned by the coordinator's event loop. */
+/** The links that replicas and the feed dial to this node. They are spread over the fleet's event loops. */
 final class FleetLinks {
     private final CoordinatorHost host;
     private final Coordinator coordinator;
@@ -49,43 +49,55 @@ final class FleetLinks {
 
     /** Links that bring {@code U}, and take back {@code M} wrapped as {@code D}. */
     private abstract class Links<U, M, D> implements LinkHandler<U, D> {
-        private final Map<Link<D>, Outbox<M>> outboxes = new HashMap<>();
+        private final Map<Link<D>, Connection> connections = new ConcurrentHashMap<>();
+
+        final class Connection implements Outbox<M> {
+            final AtomicReference<@Nullable U> unread = new AtomicReference<>();
+            private final Link<D> link;
+
+            Connection(Link<D> link) {
+                this.link = link;
+            }
+
+            @Override
+            public void send(M message) {
+                traffic.sent.increment();
+                link.send(wrap(message, List.of()));
+            }
+        }
 
         abstract D wrap(@Nullable M message, List<Move> moves);
 
-        abstract LongConsumer onOpened(Outbox<M> outbox);
+        abstract void onOpened(Connection connection);
 
-        abstract LongConsumer onReceived(Outbox<M> outbox, U message);
+        abstract void onReceived(Connection connection, U message);
 
-        abstract LongConsumer onClosed(Outbox<M> outbox);
+        abstract void onClosed(Connection connection);
 
         @Override
         public void opened(Link<D> link) {
-            Outbox<M> outbox = message -> {
-                traffic.sent.increment();
-                link.send(wrap(message, List.of()));
-            };
-            outboxes.put(link, outbox);
+            Connection connection = new Connection(link);
+            connections.put(link, connection);
             traffic.openLinks.increment();
             link.send(wrap(null, book.moves()));
-            host.handle(onOpened(outbox));
+            onOpened(connection);
         }
 
         @Override
         public void received(Link<D> link, U message) {
             traffic.received.increment();
-            host.handle(onReceived(Objects.requireNonNull(outboxes.get(link)), message));
+            onReceived(Objects.requireNonNull(connections.get(link)), message);
         }
 
         @Override
         public void closed(Link<D> link) {
             traffic.openLinks.decrement();
-            host.handle(onClosed(Objects.requireNonNull(outboxes.remove(link))));
+            onClosed(Objects.requireNonNull(connections.remove(link)));
         }
 
         void announceMoves() {
             D news = wrap(null, book.moves());
-            outboxes.keySet().forEach(link -> link.send(news));
+            connections.keySet().forEach(link -> link.send(news));
         }
     }
 
@@ -96,18 +108,26 @@ final class FleetLinks {
         }
 
         @Override
-        LongConsumer onOpened(Outbox<ToReplica> outbox) {
-            return now -> coordinator.replicaLinkOpened(outbox, now);
+        void onOpened(Connection connection) {
+            host.post(now -> coordinator.replicaLinkOpened(connection, now));
+        }
+
+        /**
+         * A renewal replaces one that is still waiting, as it says all that the older did. This bounds the queue. It also
+         * lets an overloaded leader recover: the answer to a stale renewal asks for another at once, so answering each
+         * would keep every one of them going round for as long as the overload that they cause.
+         */
+        @Override
+        void onReceived(Connection connection, ToCoordinator renewal) {
+            if (connection.unread.getAndSet(renewal) == null) {
+                host.post(now -> coordinator.fromReplica(
+                        connection, Objects.requireNonNull(connection.unread.getAndSet(null)), now));
+            }
         }
 
         @Override
-        LongConsumer onReceived(Outbox<ToReplica> outbox, ToCoordinator message) {
-            return now -> coordinator.fromReplica(outbox, message, now);
-        }
-
-        @Override
-        LongConsumer onClosed(Outbox<ToReplica> outbox) {
-            return now -> coordinator.replicaLinkClosed(outbox);
+        void onClosed(Connection connection) {
+            host.post(now -> coordinator.replicaLinkClosed(connection));
         }
     }
 
@@ -118,18 +138,18 @@ final class FleetLinks {
         }
 
         @Override
-        LongConsumer onOpened(Outbox<ToFeed> outbox) {
-            return now -> coordinator.feedLinkOpened(outbox);
+        void onOpened(Connection connection) {
+            host.post(now -> coordinator.feedLinkOpened(connection));
         }
 
         @Override
-        LongConsumer onReceived(Outbox<ToFeed> outbox, FromFeed message) {
-            return now -> coordinator.fromFeed(outbox, message);
+        void onReceived(Connection connection, FromFeed message) {
+            host.post(now -> coordinator.fromFeed(connection, message));
         }
 
         @Override
-        LongConsumer onClosed(Outbox<ToFeed> outbox) {
-            return now -> coordinator.feedLinkClosed(outbox);
+        void onClosed(Connection connection) {
+            host.post(now -> coordinator.feedLinkClosed(connection));
         }
     }
 }

@@ -65,7 +65,7 @@ final class FleetReporter {
                 blocks(status.chain()),
                 leading == null || leading.waitingFor() == FleetStatus.Wait.NOTHING
                         ? null
-                        : lowerCase(leading.waitingFor()),
+                        : leading.waitingFor().toString(),
                 status.replicas().stream()
                         .filter(FleetStatus.Replica::holdsTipBack)
                         .map(FleetStatus.Replica::id)
@@ -74,16 +74,12 @@ final class FleetReporter {
                 members,
                 seen.peers().feeds().stream()
                         .findFirst()
-                        .map(feed -> url(front(feed)).toString())
+                        .map(feed -> url(feed.api()).toString())
                         .orElse(null));
     }
 
     URI url(Endpoint node) {
         return api.uri(node, "");
-    }
-
-    static String lowerCase(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     /** A node that has won the vote counts as the leader only once it acts as one. */
@@ -142,14 +138,14 @@ final class FleetReporter {
                             : new FleetView.Member(
                                     seat,
                                     url,
-                                    lowerCase(status.role()),
+                                    status.role().name().toLowerCase(Locale.ROOT),
                                     status.term(),
                                     status.end().index());
                 })
                 .toList();
     }
 
-    /** A peer is known by its internal port, and its URL has the one before. */
+    /** A replica is known by its internal port, and its URL has the one before. */
     private static Endpoint front(Peer peer) {
         return new Endpoint(peer.api().host(), Math.max(0, peer.api().port() - Ports.internal(0)));
     }
