@@ -52,11 +52,13 @@ final class SessionHost {
     private final CountDownLatch left = new CountDownLatch(1);
     private @Nullable Future<?> timer;
     private long timerDeadline = Timing.NEVER;
+    private long highestEpoch;
     private long chainEpoch;
     private long permitEpoch;
 
     SessionHost(Peer self, ReadMode mode, long highestEpoch, EventLoop loop, BlockStore store, Listener listener) {
         this.id = self.id();
+        this.highestEpoch = highestEpoch;
         this.loop = loop;
         this.listener = listener;
         session = new ReplicaSession(self, new SecureRandom().nextLong(), mode, highestEpoch, new Effects());
@@ -147,11 +149,19 @@ final class SessionHost {
         public void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal) {
             if (gate.refusalChanged(refusal)) {
                 LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
+                if (refusal == Confirmation.Refusal.EPOCH_REGRESSED) {
+                    LOG.error(
+                            "{}: {}. Restore the coordinator's newer disks, or restart with --forget-epoch {}",
+                            id,
+                            refusal.message(),
+                            highestEpoch);
+                }
             }
         }
 
         @Override
         public void epochReached(long epoch) {
+            highestEpoch = epoch;
             listener.epochReached(epoch);
         }
 
