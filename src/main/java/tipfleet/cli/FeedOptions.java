@@ -12,7 +12,11 @@ import tipfleet.node.SetupException;
 
 /** How a publisher finds the feed: in a local fleet's folder, or at a URL. */
 final class FeedOptions {
-    @Option(names = "--dir", defaultValue = "fleet", description = "The folder of a fleet that `tipfleet up` runs.")
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            defaultValue = "fleet",
+            description = "The folder of a fleet that `tipfleet up` runs.")
     private Path directory;
 
     @Option(

@@ -13,7 +13,7 @@ import tipfleet.follow.FollowSettings;
 import tipfleet.follow.Follower;
 import tipfleet.net.ApiClient;
 
-@Command(name = "follow", description = "Publishes an Ethereum node's blocks to the feed, and follows its forks.")
+@Command(name = "follow", description = "Publish an Ethereum node's blocks to the feed, and follow its forks.")
 final class FollowCommand implements Callable<Integer> {
     @Option(
             names = "--rpc",
@@ -44,10 +44,18 @@ final class FollowCommand implements Callable<Integer> {
             description = "For an empty fleet: its first block, which is the one that --state describes.")
     private long startBlock;
 
-    @Option(names = "--poll", defaultValue = "100ms", description = "How often to ask the node for its head.")
+    @Option(
+            names = "--poll",
+            paramLabel = "TIME",
+            defaultValue = "100ms",
+            description = "How often to ask the node for its head.")
     private Duration poll;
 
-    @Option(names = "--batch-size", defaultValue = "100", description = "The most calls in one request to the node.")
+    @Option(
+            names = "--batch-size",
+            paramLabel = "N",
+            defaultValue = "100",
+            description = "The most calls in one request to the node.")
     private int batchSize;
 
     @Override

@@ -174,7 +174,8 @@ public final class Follower implements AutoCloseable {
     /** At the start this is a wrong setting. Later, the right node may well come back behind the same URL. */
     private boolean mismatch(String problem) {
         if (!hasFollowed) {
-            throw new SetupException(problem);
+            throw new SetupException(
+                    problem + ". Another chain needs an empty fleet, as from `tipfleet up --ledger none`");
         }
         warn(problem + "; publishing nothing");
         return false;

@@ -71,6 +71,12 @@ final class StartState {
             return client.call("web3_clientVersion").stringValue("").startsWith("anvil/");
         } catch (UnknownMethodException e) {
             return false;
+        } catch (NodeException e) {
+            // Gateways refuse a method in many ways. With a file, whose root is checked, the answer is not needed.
+            if (file == null) {
+                throw e;
+            }
+            return false;
         }
     }
 

@@ -42,8 +42,9 @@ class AlertsIT {
     @Test
     void runningNodesExportEveryMetricThatTheRulesUse() throws Exception {
         Set<String> unseen = new TreeSet<>(inRules("tipfleet_\\w+"));
-        try (LocalFleet fleet =
-                        LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1).with(Role.REPLICA, "--drills"));
+        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1)
+                        .with(Role.REPLICA, "--drills")
+                        .with(Role.COORDINATOR, "--min-copies", "1"));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             // Some series exist only after a refusal, or while the tip waits: so ask too early, then stall most
             // imports.
@@ -55,7 +56,7 @@ class AlertsIT {
                     .until(() -> replicas.stream().allMatch(replica -> queryStatus(replica) == 200));
             for (LocalNode replica : replicas.subList(1, 3)) {
                 api.post(
-                        api.uri(Ports.internal(replica.endpoint()), "/v1/drills/stall-imports?for=90s"),
+                        api.uri(Ports.internal(replica.endpoint()), "/v1/drills/stall-imports?for=10m"),
                         Map.of(),
                         Object.class,
                         Child.PATIENCE);
