@@ -60,7 +60,8 @@ class FollowerIT {
     void start() throws Exception {
         anvil = closeLater(new Anvil(folder, FIXED_GENESIS));
         proxy = closeLater(new ScriptedServer(forwardTo(anvil)));
-        fleet = closeLater(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)));
+        fleet = closeLater(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
+                .with(Role.REPLICA, "--warm-up", "0s", "--drain-time", "0s")));
         replica = closeLater(new NodeClient(fleet.node("replica-0").url().resolve("/rpc"), 500));
         feed = new FeedClient(
                 closeLater(new ApiClient(fleet.credentials())), fleet.feed().url());
