@@ -16,6 +16,7 @@ final class AnswerCache {
     private static final int MAX_BYTES = 32 << 20;
     private static final int MAX_BODY_BYTES = 128 << 10;
     private static final int MAX_ENTRIES = 8192;
+    private static final int REMEMBERED_MISSES = 4096;
 
     private record Entry(Status status, int offset, int length) {}
 
@@ -23,7 +24,7 @@ final class AnswerCache {
     private final ByteBuf bodies = Unpooled.directBuffer(0, MAX_BYTES);
 
     /** Hash codes of recent misses. Most keys never come again, and are not worth a copy. */
-    private final int[] missed = new int[MAX_ENTRIES];
+    private final int[] missed = new int[REMEMBERED_MISSES];
 
     private @Nullable Tip tip;
 

@@ -61,7 +61,7 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     private Set<Part> parts = Set.of(Part.RATES, Part.WAITS);
 
     @Option(names = "--rates", split = ",", description = "The rates of the standard mix in WAITS, in order.")
-    private List<Integer> rates = List.of(450, 20_000, 100_000, 450);
+    private List<Integer> rates = List.of(450, 10_000, 20_000, 100_000);
 
     @Option(names = "--seconds", description = "The time at each of those rates.")
     private int seconds = 30;
@@ -129,13 +129,17 @@ public final class OneCoreBenchmark implements Callable<Integer> {
                     "importing, highest rate of the standard mix: %,.0f/s%n",
                     rig.wrk().rate(rig.replica().url(), mix, 10));
             for (int rate : rates) {
+                double busyBefore = rig.querySeconds();
+                long startNanos = System.nanoTime();
                 Report report =
                         meter.measure(ledger, urls, Workload.standard(rate, time, Duration.ofSeconds(4)), _ -> {});
                 Report.Summary whole = report.whole();
+                double busy = (rig.querySeconds() - busyBefore) / ((System.nanoTime() - startNanos) / 1e9);
                 report.problems().stream().limit(3).forEach(System.out::println);
                 System.out.printf(
                         "importing, %,d/s offered: %,.0f/s answered, %,d failed, %,d refused; wait p50 %.2f, p99 %.2f"
-                                + " (worst 10 s %.2f), p99.9 %.2f ms; tip lag p50 %.0f, max %.0f, forks %.0f ms; %.0f MiB%n",
+                                + " (worst 10 s %.2f), p99.9 %.2f ms; tip lag p50 %.0f, max %.0f, forks %.0f ms; %.0f MiB;"
+                                + " queries took %.0f%% of the core%n",
                         rate,
                         whole.answersPerSecond(),
                         whole.count(Count.FAILED),
@@ -147,7 +151,8 @@ public final class OneCoreBenchmark implements Callable<Integer> {
                         whole.tipLag().p50Millis(),
                         whole.tipLag().maxMillis(),
                         whole.forkLag().maxMillis(),
-                        rig.anonymousMebibytes());
+                        rig.anonymousMebibytes(),
+                        100 * busy);
             }
         }
         System.out.println("every answer right: " + (meter.everyAnswerRight() ? "yes" : "NO"));

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import tipfleet.fleet.LocalNode;
 
 /** Where the one-core benchmark runs: its folder, the core that servers take turns on, and the replica. */
@@ -22,6 +23,19 @@ record Rig(Path folder, String core, Wrk wrk, LocalNode replica) {
     double anonymousMebibytes() throws IOException {
         return Programs.figure(Files.readString(Path.of("/proc/" + replica.pid() + "/status")), "RssAnon:\\s+([0-9]+)")
                 / 1024;
+    }
+
+    /** The processor time that the query thread has had. */
+    double querySeconds() throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + replica.pid() + "/task"))) {
+            for (Path thread : threads.toList()) {
+                if (Files.exists(thread)
+                        && Files.readString(thread.resolve("comm")).startsWith("query-")) {
+                    return Programs.figure(Files.readString(thread.resolve("schedstat")), "([0-9]+)") / 1e9;
+                }
+            }
+        }
+        throw new IOException("the replica has no query thread");
     }
 
     static String get(URI server, String path) throws IOException {
