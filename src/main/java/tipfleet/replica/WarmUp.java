@@ -6,7 +6,6 @@ import org.slf4j.LoggerFactory;
 import tipfleet.chain.Tip;
 import tipfleet.query.QueryServer;
 import tipfleet.store.BlockStore;
-import tipfleet.store.DamagedDataException;
 import tipfleet.store.Snapshot;
 
 /**
@@ -20,6 +19,7 @@ final class WarmUp {
     private final Duration budget;
     private volatile boolean done;
     private boolean started;
+    private long startNanos;
 
     WarmUp(BlockStore store, Duration budget) {
         this.store = store;
@@ -29,8 +29,12 @@ final class WarmUp {
 
     /** Whether these holdings may be reported. Starts warming up as soon as the tip is held. One thread calls this. */
     boolean allows(Importer.Progress progress) {
-        if (done || started || progress.chain().version() == 0) {
-            return done || !started;
+        if (done || progress.chain().version() == 0) {
+            return true;
+        }
+        if (started) {
+            // A warm-up that is starved of the processor must not keep the replica out.
+            return System.nanoTime() - startNanos > budget.toNanos();
         }
         Tip tip = progress.chain().tip();
         if (tip == null) {
@@ -42,6 +46,7 @@ final class WarmUp {
                 progress.holdings() == null ? null : store.pin(tip.block().hash(), tip.finalHeight());
         if (snapshot != null) {
             started = true;
+            startNanos = System.nanoTime();
             Thread.ofPlatform().daemon().name("warm-up").start(() -> run(snapshot));
         }
         return false;
@@ -50,8 +55,8 @@ final class WarmUp {
     private void run(Snapshot snapshot) {
         try (snapshot) {
             QueryServer.warmUp(snapshot, budget);
-        } catch (DamagedDataException e) {
-            LOG.warn("the warm-up met damaged data: {}", e.getMessage());
+        } catch (RuntimeException e) {
+            LOG.warn("the warm-up ended early, so the first queries will be slow: {}", e.toString());
         }
         done = true;
     }
