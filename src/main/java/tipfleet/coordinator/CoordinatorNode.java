@@ -36,7 +36,8 @@ import tipfleet.raft.Scheduler;
  * One coordinator node. It has three busy threads, so that none of their work can delay another's:
  *
  * <ul>
- *   <li>{@code fleet} owns the coordinator and the links from replicas and the feed, helped by {@link SpillingLoops more loops} in a very large fleet;
+ *   <li>{@code fleet} owns the coordinator and the links from replicas and the feed, with help from
+ *       {@link SpillingLoops more loops} in a very large fleet;
  *   <li>{@code peers} carries the links to the other nodes, and answers quorum rounds;
  *   <li>{@code log} runs Raft, and is the only one that waits for the disk.
  * </ul>
@@ -97,7 +98,8 @@ public final class CoordinatorNode implements AutoCloseable {
         peers.start(member, settings.port(), resources);
         member.start();
         admin.start();
-        LowPriority.threads("rehearsal", 19).newThread(Rehearsal::run).start();
+        // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
+        Thread.ofPlatform().daemon().name("rehearsal").start(Rehearsal::run);
         logThread.schedule(() -> remindWhileRecovering(logThread), FIRST_REMINDER.toNanos());
         LOG.info("{} is listening at {}", settings.id(), reporter.url(admin.endpoint()));
     }

@@ -28,8 +28,8 @@ final class RaftTime implements RaftNodeExecutor {
     /** Its millisecond timers resend: 100 ms for a pre-vote, 200 to 400 ms for an append. A tick would be too soon. */
     private static final int RESEND_SPEEDUP = 5;
 
-    private static final long FIRST_ELECTION_NANOS = MILLISECONDS.toNanos(50);
-    private static final int MOST_ELECTION_DOUBLINGS = 5;
+    private static final long FIRST_ELECTION_NANOS = MILLISECONDS.toNanos(100);
+    private static final int MOST_ELECTION_DOUBLINGS = 4;
 
     private final Scheduler thread;
     private final RandomGenerator random;

@@ -42,6 +42,9 @@ final class HollowFleet implements AutoCloseable {
     final List<HollowReplica> replicas = new CopyOnWriteArrayList<>();
     final Recorder gaps = new Recorder(3);
 
+    /** When the feed last heard a node say that it leads. */
+    volatile long announcedNanos;
+
     private final Network network;
     private final EventLoopGroup loops;
     private final CoordinatorLinks feed;
@@ -176,6 +179,7 @@ final class HollowFleet implements AutoCloseable {
         if (message instanceof ToFeed.Leading) {
             link.send(new FromFeed.Subscribe(Pretence.peer("feed-0")));
             leaderLink = link;
+            announcedNanos = System.nanoTime();
             if (head != null) {
                 link.send(new FromFeed.Register(head));
             }
