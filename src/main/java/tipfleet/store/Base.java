@@ -22,6 +22,7 @@ import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.blockfile.BlockFile;
+import tipfleet.node.Folders;
 import tipfleet.node.Resources;
 
 /**
@@ -89,7 +90,7 @@ final class Base implements AutoCloseable {
                     throw DiskFullException.classify(new IOException("cannot open the base: " + e.getMessage(), e));
                 }
                 LOG.warn("the base cannot be opened, and will be rebuilt from the block files: {}", e.getMessage());
-                StoreFolder.deleteTree(folder.base());
+                Folders.delete(folder.base());
             }
         }
     }

@@ -14,7 +14,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import tipfleet.node.Resources;
 
-/** How RocksDB is tuned for the base. The measurements are in {@code journal/base-tuning.md}. */
+/** How RocksDB is tuned for the base. The measurements are in {@code journal/base-merges-and-compaction.md}. */
 final class BaseOptions {
     /** Merges wait at this many sorted runs, since ingestion ignores RocksDB's own write stalls. */
     static final int MOST_SORTED_RUNS = 24;

@@ -8,6 +8,7 @@ import org.rocksdb.Env;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import tipfleet.node.Folders;
 import tipfleet.node.LowPriority;
 
 /** Loads RocksDB's native library, and sets up the background threads that every store in the process shares. */
@@ -32,7 +33,7 @@ final class RocksLibrary {
             NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
             RocksDB.loadLibrary();
         } finally {
-            StoreFolder.deleteTree(unpacked);
+            Folders.delete(unpacked);
         }
         // A thread inherits the priority of the one that starts it. RocksDB's own setting offers only nice 19.
         CompletableFuture.runAsync(

@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
+import tipfleet.node.Folders;
 
 /**
  * Writes the settled log and the base, and repairs each from the other.
@@ -209,7 +210,7 @@ final class Settler implements AutoCloseable {
     private void reopen() throws IOException {
         if (base != null && base.isDamaged()) {
             closeBase();
-            StoreFolder.deleteTree(folder.base());
+            Folders.delete(folder.base());
         } else if (base != null) {
             // An open base can still be read. Give it up only when opening it again is likely to work.
             folder.requireRoom(SPARE_BYTES);

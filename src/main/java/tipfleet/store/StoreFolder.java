@@ -3,13 +3,13 @@ package tipfleet.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import tipfleet.chain.BlockInfo;
 import tipfleet.ledger.Hash;
 import tipfleet.node.DurableFiles;
+import tipfleet.node.Folders;
 import tipfleet.node.Units;
 
 /**
@@ -34,7 +34,7 @@ record StoreFolder(Path root) {
         DurableFiles.createDirectories(missing());
         DurableFiles.createDirectories(staging());
         for (Path unfinished : list(staging())) {
-            deleteTree(unfinished);
+            Folders.delete(unfinished);
         }
     }
 
@@ -94,16 +94,6 @@ record StoreFolder(Path root) {
     static List<Path> list(Path folder) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
             return entries.sorted().toList();
-        }
-    }
-
-    static void deleteTree(Path top) throws IOException {
-        if (Files.exists(top)) {
-            try (Stream<Path> entries = Files.walk(top)) {
-                for (Path entry : entries.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(entry);
-                }
-            }
         }
     }
 }

@@ -18,6 +18,7 @@ import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.Hash;
+import tipfleet.node.Folders;
 import tipfleet.node.Units;
 import tipfleet.synthetic.LedgerSettings;
 import tipfleet.synthetic.SyntheticLedger;
@@ -62,7 +63,7 @@ final class StoreBenchmark implements Callable<Integer> {
             }
         }
         if (rebuild) {
-            StoreFolder.deleteTree(StoreFolder.in(directory).base());
+            Folders.delete(StoreFolder.in(directory).base());
             long start = System.nanoTime();
             try (BlockStore store = open()) {
                 System.out.printf(

@@ -22,6 +22,7 @@ import tipfleet.blockfile.RandomBlocks;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Block;
+import tipfleet.node.Folders;
 
 /** Six settled blocks and three unsettled ones, on a disk that goes bad. */
 class StoreDamageTest {
@@ -123,7 +124,7 @@ class StoreDamageTest {
     void aRebuildWaitsForADamagedBlockAndThenFinishes() throws IOException {
         Block lost = chain.get(2);
         restartAfter(() -> {
-            StoreFolder.deleteTree(folder.base());
+            Folders.delete(folder.base());
             Files.delete(store.path(lost.hash()));
         });
         assertThat(store.inventory().settledCount()).isEqualTo(2);
@@ -155,7 +156,7 @@ class StoreDamageTest {
     @Test
     void whatNeitherTheLogNorTheBaseHasComesFromAPeer() throws IOException {
         restartAfter(() -> {
-            StoreFolder.deleteTree(folder.base());
+            Folders.delete(folder.base());
             Stores.flipBit(folder.log(), 2L * SettledRecord.BYTES + 30);
         });
         assertThat(store.inventory().settledCount()).isEqualTo(2);

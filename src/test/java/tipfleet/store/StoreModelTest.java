@@ -23,6 +23,7 @@ import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.Hash;
+import tipfleet.node.Folders;
 
 /** The store against {@link ListLedger}, over random fork trees, merges, restarts and crashes at each step of a write. */
 class StoreModelTest {
@@ -37,7 +38,7 @@ class StoreModelTest {
             }
             run.checkEveryStoredBlockDecodes();
         } finally {
-            StoreFolder.deleteTree(scratch);
+            Folders.delete(scratch);
         }
     }
 
@@ -154,7 +155,7 @@ class StoreModelTest {
             int done = random.nextInt(partsInOrder.size() + 1);
             for (String part : partsInOrder.subList(0, done)) {
                 Path target = StoreFolder.in(image).root().resolve(part);
-                StoreFolder.deleteTree(target);
+                Folders.delete(target);
                 Stores.copy(StoreFolder.in(data).root().resolve(part), target);
             }
             if (done < partsInOrder.size()) {
