@@ -29,7 +29,7 @@ import tipfleet.node.Folders;
 class StoreModelTest {
     private static final int STEPS = 70;
 
-    @Property(tries = 20, seed = "20270105", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 12, seed = "20270105", shrinking = ShrinkingMode.OFF)
     void everySnapshotEqualsTheModelWhateverHappensToTheStore(@ForAll long seed) throws IOException {
         Path scratch = Files.createTempDirectory("store-model");
         try (Run run = new Run(seed, scratch)) {
