@@ -6,7 +6,6 @@ import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -14,8 +13,6 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,18 +61,30 @@ final class WarmUp {
         this.snapshot = snapshot;
     }
 
+    /** Waits for at most the budget, however little of the processor the warm-up gets. Its failure is only logged. */
     static void run(Snapshot snapshot, Duration budget) {
-        // Both ends yield to the compiler, which on one core is what the warm-up is waiting for.
-        ThreadFactory threads = LowPriority.threads("warm-up", NICE);
+        if (!snapshot.tryRetain()) {
+            return;
+        }
         long deadlineNanos = System.nanoTime() + budget.toNanos();
-        CompletableFuture.runAsync(
-                        () -> serveAndAsk(snapshot, deadlineNanos),
-                        task -> threads.newThread(task).start())
-                .join();
+        // Both ends yield to the compiler, which on one core is what the warm-up is waiting for.
+        Thread thread = LowPriority.threads("warm-up", NICE).newThread(() -> {
+            try (snapshot) {
+                serveAndAsk(snapshot, deadlineNanos);
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("the warm-up was cut short: {}", e.toString());
+            }
+        });
+        thread.start();
+        try {
+            thread.join(budget);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** The server's loop is started from this thread, and so inherits its priority. */
-    private static void serveAndAsk(Snapshot snapshot, long deadlineNanos) {
+    private static void serveAndAsk(Snapshot snapshot, long deadlineNanos) throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         Endpoint anyPort = new Endpoint(loopback.getHostAddress(), 0);
         EventLoopGroup loops = Transport.eventLoops("warm-up", 1);
@@ -89,10 +98,6 @@ final class WarmUp {
             warmUp.exchange(socket, List.of("/metrics"));
             server.stopListening();
             warmUp.askUntilCompiled(socket, deadlineNanos);
-        } catch (IOException e) {
-            throw new UncheckedIOException("the warm-up lost its own connection", e);
-        } catch (DamagedDataException e) {
-            LOG.warn("Warm-up cut short: {}", e.getMessage());
         } finally {
             Transport.stop(loops);
         }

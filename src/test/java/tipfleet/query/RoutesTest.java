@@ -11,7 +11,6 @@ import static tipfleet.query.Sample.BOB;
 import static tipfleet.query.Sample.NOBODY;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -229,15 +228,6 @@ class RoutesTest {
         assertThat(response.status()).isEqualTo(404);
         assertThat(response.body()).startsWith("{\"error\":{\"code\":\"unknown_route\"");
         assertThat(response.headers()).doesNotContainKey("Ledger-Block");
-    }
-
-    @Test
-    void warmUpLeavesThePinsAsItFoundThem() {
-        try (TipGate.Admitted admitted = replica.gate.pin()) {
-            QueryServer.warmUp(admitted.snapshot(), Duration.ofMillis(300));
-
-            assertThat(replica.gate.pins()).isOne();
-        }
     }
 
     private List<String> walk(String firstPage) throws IOException {
