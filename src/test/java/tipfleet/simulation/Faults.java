@@ -143,7 +143,8 @@ final class Faults {
     /** Starts a second process with the same id, on a copy of the disk. */
     Runnable twin(ReplicaHost replica) {
         say("twin", replica);
-        return world.setup.replicas() == 1 ? () -> {} : world.newReplica(replica.index, replica.disk.copy())::kill;
+        world.twinDisks.add(replica.disk.copy());
+        return world.newReplica(replica.index, world.twinDisks.getLast())::kill;
     }
 
     Runnable drain(ReplicaHost replica) {

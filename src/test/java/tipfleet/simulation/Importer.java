@@ -45,7 +45,7 @@ final class Importer {
         unapplied = plan.unapplied();
         for (BlockInfo block : plan.discard()) {
             disk.files.remove(block);
-            world.promises.discarded(host.name, block);
+            world.promises.discarded(host.name, disk, block);
         }
         host.session.holdingsChanged(plan.holdings(), host.clock());
         if (plan.logGap()) {
@@ -83,7 +83,7 @@ final class Importer {
         disk.unsynced.add(block);
         host.after(host.scheduler.millis(1, 30), () -> {
             disk.sync(block);
-            world.promises.stored(host.name, block);
+            world.promises.stored(host.name, disk, block);
             fetchEnded();
         });
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Tip;
 import tipfleet.protocol.ReadMode;
@@ -31,10 +32,13 @@ final class Promises {
         }
     }
 
+    /** A synced file. It still counts after its disk is wiped, which no protocol could know of in time. */
+    private record Copy(String replica, Disk disk) {}
+
     private final World world;
     private final NavigableMap<Long, Use> uses = new TreeMap<>();
     private final Set<BlockInfo> served = new LinkedHashSet<>();
-    private final Map<BlockInfo, Set<String>> copies = new HashMap<>();
+    private final Map<BlockInfo, Set<Copy>> copies = new HashMap<>();
     private final Map<BlockInfo, Long> halfHeldAt = new HashMap<>();
     private final Map<String, Long> cutOffAt = new HashMap<>();
 
@@ -95,22 +99,30 @@ final class Promises {
         return cutOffAt.putIfAbsent(replica, world.scheduler.now()) == null ? () -> cutOffAt.remove(replica) : () -> {};
     }
 
-    void stored(String replica, BlockInfo block) {
-        Set<String> holders = copies.computeIfAbsent(block, key -> new HashSet<>());
-        holders.add(replica);
+    void stored(String replica, Disk disk, BlockInfo block) {
+        Set<Copy> holders = copies.computeIfAbsent(block, key -> new HashSet<>());
+        holders.add(new Copy(replica, disk));
         if (2 * holders.size() >= world.setup.replicas()) {
             halfHeldAt.putIfAbsent(block, world.scheduler.now());
         }
     }
 
-    void discarded(String replica, BlockInfo block) {
-        copies.getOrDefault(block, new HashSet<>()).remove(replica);
-        require(!served.contains(block), "P5 kept", "%s discarded %s, which was served", replica, block);
+    /** A replica that has not heard that the block was served may drop a spare copy, but not one that was needed. */
+    void discarded(String replica, Disk disk, BlockInfo block) {
+        copies.getOrDefault(block, new HashSet<>()).remove(new Copy(replica, disk));
+        require(
+                !served.contains(block) || isDurable(block),
+                "P5 kept",
+                "%s discarded %s, which was served",
+                replica,
+                block);
     }
 
     void nothingServedIsLost() {
         for (BlockInfo block : served) {
-            require(world.disks.stream().anyMatch(disk -> disk.hasDurably(block)), "P5 kept", "%s is lost", block);
+            boolean kept = Stream.concat(world.disks.stream(), world.twinDisks.stream())
+                    .anyMatch(disk -> disk.hasDurably(block));
+            require(kept, "P5 kept", "%s is lost", block);
         }
     }
 
@@ -148,8 +160,15 @@ final class Promises {
 
     private void hasEnoughCopies(Tip tip) {
         for (BlockInfo block = tip.block(); block != null && served.add(block); block = world.ledger.parent(block)) {
-            int count = copies.getOrDefault(block, Set.of()).size();
-            require(count >= world.setup.policy().minCopies(), "P5 durable", "%s has %d synced copies", block, count);
+            require(isDurable(block), "P5 durable", "%s has too few synced copies", block);
         }
+    }
+
+    private boolean isDurable(BlockInfo block) {
+        return copies.getOrDefault(block, Set.of()).stream()
+                        .map(Copy::replica)
+                        .distinct()
+                        .count()
+                >= world.setup.policy().minCopies();
     }
 }

@@ -106,8 +106,11 @@ final class Scenario {
         scheduler.runFor(2 * SECOND);
         while (!world.tipIsHead()) {
             long epoch = world.raft.chain().epoch();
+            // The tip may wait for longer while a wiped replica rebuilds the second copy.
+            long merged = mergedEntries();
             boolean moved = scheduler.runUntil(
-                    () -> world.tipIsHead() || world.raft.chain().epoch() > epoch, 5 * SECOND);
+                    () -> world.tipIsHead() || world.raft.chain().epoch() > epoch || mergedEntries() > merged,
+                    5 * SECOND);
             require(moved, "P4 progress", "the tip is stuck at epoch %d", epoch);
         }
         world.awaitCalm(RECOVERY);
@@ -170,6 +173,10 @@ final class Scenario {
                     longest);
         }
         return took;
+    }
+
+    private long mergedEntries() {
+        return world.disks.stream().mapToLong(disk -> disk.applied).sum();
     }
 
     private void repeat(long meanGap, long end, Runnable action) {

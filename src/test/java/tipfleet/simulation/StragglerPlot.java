@@ -9,23 +9,19 @@ import tipfleet.simulation.StragglerStudy.Result;
 
 /** Draws tip lag against the share serving: a line for each share, with a point for each grace. */
 final class StragglerPlot {
-    private static final List<String> COLOURS = List.of("#000000", "#d55e00", "#e69f00", "#0072b2", "#009e73");
+    private static final List<String> COLOURS = List.of("#d55e00", "#e69f00", "#0072b2", "#009e73");
     private static final int PANEL_WIDTH = 460;
 
     private final StringBuilder svg = new StringBuilder();
-    private final List<Result> results;
-    private final double leastServing;
+    private final Result waitForAll;
+    private final List<Result> benching;
 
     private StragglerPlot(List<Result> results) {
-        this.results = results;
-        leastServing = Math.floor(2
-                        * results.stream()
-                                .mapToDouble(Result::servingPercent)
-                                .min()
-                                .orElseThrow())
-                / 2;
+        waitForAll = results.getFirst();
+        benching = results.subList(1, results.size());
     }
 
+    /** The first result is that of waiting for all. */
     static String svg(List<Result> results) {
         StragglerPlot plot = new StragglerPlot(results);
         plot.add(
@@ -38,25 +34,25 @@ final class StragglerPlot {
     }
 
     private void panel(int left, String title, ToDoubleFunction<Result> lag) {
+        add("<g transform='translate(%d)'><text x='60' y='20' font-size='14'>%s</text>", left, title);
+        add("<circle cx='436' cy='40' r='3'/>");
         add(
-                "<g transform='translate(%d)'><text x='60' y='20' font-size='14'>%s (points: short grace, ms)</text>",
-                left, title);
-        for (double seconds : new double[] {0.5, 1, 2, 4, 8, 16, 32, 64}) {
-            double y = y(1_000 * seconds);
-            add(
-                    "<path d='M60 %.0fH430' stroke='#ddd'/><text x='54' y='%.0f' text-anchor='end'>%s s</text>",
-                    y, y + 4, seconds);
+                "<text x='428' y='44' text-anchor='end'>wait for all: %.0f s at 100%%, off the scale</text>",
+                lag.applyAsDouble(waitForAll) / 1_000);
+        for (int millis = 500; millis <= 3_000; millis += 500) {
+            add("<path d='M60 %.0fH440' stroke='#ddd'/>", y(millis));
+            add("<text x='54' y='%.0f' text-anchor='end'>%.1f s</text>", y(millis) + 4, millis / 1_000.0);
         }
-        for (double percent = 100; percent >= leastServing; percent -= (100 - leastServing) / 5) {
-            add("<text x='%.0f' y='410' text-anchor='middle'>%.1f%%</text>", x(percent), percent);
+        for (double percent : new double[] {90, 95, 98, 99, 99.5, 99.8}) {
+            add("<path d='M%.0f 65V390' stroke='#eee'/>", x(percent));
+            add("<text x='%.0f' y='410' text-anchor='middle'>%s%%</text>", x(percent), percent);
         }
-        add("<text x='245' y='435' text-anchor='middle'>healthy replicas serving, mean over time</text>");
-        List<Double> shares = results.stream().map(Result::share).distinct().toList();
+        add("<text x='245' y='435' text-anchor='middle'>healthy replicas serving (numbers: short grace, ms)</text>");
+        List<Double> shares = benching.stream().map(Result::share).distinct().toList();
         for (int i = 0; i < shares.size(); i++) {
             double share = shares.get(i);
-            String name = share == 0 ? "wait for all" : "share %.0f%%".formatted(100 * share);
-            add("<g fill='%s'><text x='70' y='%d'>%s</text>", COLOURS.get(i), 55 + 16 * i, name);
-            series(results.stream().filter(result -> result.share() == share).toList(), lag, COLOURS.get(i));
+            add("<g fill='%s'><text x='70' y='%d'>share %.0f%%</text>", COLOURS.get(i), 82 + 14 * i, 100 * share);
+            series(benching.stream().filter(result -> result.share() == share).toList(), lag, COLOURS.get(i));
             add("</g>");
         }
         add("</g>");
@@ -72,18 +68,20 @@ final class StragglerPlot {
             double y = y(lag.applyAsDouble(point));
             add("<circle cx='%.0f' cy='%.0f' r='3'/>", x, y);
             if (point.share() == Policy.DEFAULT.shortShare()) {
-                add("<text x='%.0f' y='%.0f' font-size='10'>%d</text>", x + 4, y + 13, point.graceMillis());
+                add(
+                        "<text x='%.0f' y='%.0f' font-size='10' text-anchor='end'>%d</text>",
+                        x - 4, y - 4, point.graceMillis());
             }
         }
     }
 
-    private double x(double percent) {
-        return 60 + 360 * (percent - leastServing) / (100 - leastServing);
+    /** Logarithmic in the share that does not serve. */
+    private static double x(double percent) {
+        return 70 + 200 * Math.log10(10 / (100 - percent));
     }
 
-    /** A doubling of the lag is 50 units. */
     private static double y(double millis) {
-        return 390 - 50 * Math.log(millis / 500) / Math.log(2);
+        return 390 - 0.13 * (millis - 500);
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

@@ -30,6 +30,9 @@ final class World {
     /** Blocks whose bytes the feed has lost. */
     final List<BlockInfo> lostByFeed = new ArrayList<>();
 
+    /** The disks of second processes that were started with a replica's id. They stay readable when those end. */
+    final List<Disk> twinDisks = new ArrayList<>();
+
     ImportTime importTime;
     int feedOutages;
 
@@ -64,6 +67,7 @@ final class World {
     ReplicaHost newReplica(int index, Disk disk) {
         ReplicaHost replica = new ReplicaHost(index, disk, this);
         everyIncarnation.add(replica);
+        disk.files.forEach(block -> promises.stored(replica.name, disk, block));
         raft.nodes.stream().filter(Host::isAlive).forEach(node -> node.connect(replica));
         return replica;
     }
@@ -84,6 +88,7 @@ final class World {
     /** The feed has the unsettled blocks, and running replicas have what they stored. */
     boolean canBeFetched(BlockInfo block) {
         return (feedOutages == 0 && !lostByFeed.contains(block) && raft.chain().find(block.hash()) != null)
+                || twinDisks.stream().anyMatch(disk -> disk.hasDurably(block))
                 || replicas.stream().anyMatch(replica -> replica.isRunning() && replica.disk.hasDurably(block));
     }
 
