@@ -2,6 +2,7 @@ package tipfleet.blockfile;
 
 import java.nio.ByteBuffer;
 import tipfleet.ledger.BlockHeader;
+import tipfleet.node.SetupException;
 
 /**
  * The first frame of a block file: its header, and the positions of its parts.
@@ -32,10 +33,14 @@ record Layout(BlockHeader header, int ethereum, int accountOrder, int accounts, 
     }
 
     static Layout read(ByteBuffer in) throws DamagedFileException {
-        int magic = in.getInt();
+        if (in.getInt() != MAGIC) {
+            throw new DamagedFileException("it is not a block file");
+        }
         int version = in.getInt();
-        if (magic != MAGIC || version != VERSION) {
-            throw new DamagedFileException("this release reads block files of version " + VERSION + ", not " + version);
+        if (version != VERSION) {
+            // Its checksum is good, so this is not damage, and the file must not be dropped.
+            throw new SetupException(
+                    "a block file has format " + version + ", and this release reads format " + VERSION);
         }
         return new Layout(Fields.getHeader(in), in.getInt(), in.getInt(), in.getInt(), in.getInt(), in.getInt());
     }

@@ -28,7 +28,7 @@ final class Scrubber {
         this.sizesLeft = shelf.holdings().progress().count();
     }
 
-    /** Verifies the next block's file, and returns its size. */
+    /** Checks some sizes and then one whole file, and returns that file's size. */
     synchronized long step() throws IOException {
         for (int i = 0; i < SIZES_PER_STEP && sizesLeft > 0; i++) {
             Settled entry = settler.read(--sizesLeft);

@@ -50,7 +50,7 @@ public interface Snapshot extends AutoCloseable {
     /** Up to {@code limit} transactions sent or received strictly before that place, newest first, each once. */
     List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit);
 
-    /** The same, one at a time for as long as {@code wantsMore} says so. */
+    /** The same, one at a time for as long as {@code wantsMore} says so. The store reads no further than that. */
     default void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
         boolean _ = history(address, beforeHeight, beforeIndex, Integer.MAX_VALUE).stream()
                 .allMatch(wantsMore);

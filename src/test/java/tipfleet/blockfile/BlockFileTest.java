@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -23,6 +24,7 @@ import tipfleet.ledger.Block;
 import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Hash;
 import tipfleet.ledger.Transaction;
+import tipfleet.node.SetupException;
 
 class BlockFileTest {
     private static final Hash PARENT = new Hash(1, 2, 3, 4);
@@ -105,6 +107,47 @@ class BlockFileTest {
     }
 
     @Test
+    void aPageOfHugeTransactionsIsReadOnlyAsFarAsItIsWanted() throws IOException {
+        int dataBytes = 1 << 20;
+        List<Transaction> huge = IntStream.range(0, 10)
+                .mapToObj(i -> {
+                    byte[] data = new byte[i % 2 == 0 ? dataBytes : 10];
+                    new Random(i).nextBytes(data);
+                    return payment(i, Bytes.wrap(data));
+                })
+                .toList();
+        EncodedBlock encoded =
+                EncodedBlock.of(new Block(1, new Hash(0, 0, 0, 1), PARENT, 0, huge, List.of(), Bytes.EMPTY));
+        List<Integer> reads = new ArrayList<>();
+        BlockFile file = new BlockFile(encoded.info(), (position, into) -> {
+            reads.add(into.length);
+            encoded.bytes().get((int) position, into);
+        });
+
+        List<Transaction> page = new ArrayList<>();
+        file.transactions(1, 100, (_, _, transaction) -> transaction, each -> page.add(each) && page.size() < 3);
+
+        assertThat(page).isEqualTo(huge.subList(1, 4));
+        assertThat(reads.stream().mapToInt(Integer::intValue).sum()).isLessThan(2 * dataBytes);
+        assertThat(file.decode().transactions()).isEqualTo(huge);
+    }
+
+    @Test
+    void aFileOfALaterVersionIsNotTakenForADamagedOne() throws IOException {
+        EncodedBlock encoded = EncodedBlock.of(paymentsBetweenStrangers(1));
+        ByteBuffer later = ByteBuffer.allocate(Layout.FRAME_BYTES);
+        FrameWriter frames = new FrameWriter(later, encoded.info().hash());
+        frames.begin().put(encoded.bytes().slice(Integer.BYTES, Layout.FRAME_BYTES - Frames.OVERHEAD));
+        later.putInt(2 * Integer.BYTES, 2);
+        frames.end();
+        Path file = Files.write(folder.resolve("later"), later.array());
+
+        assertThatThrownBy(() -> BlockFile.header(file, encoded.info().hash()))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("format 2");
+    }
+
+    @Test
     void anotherBlocksFileIsNotMistakenForThisOne() {
         Block block = paymentsBetweenStrangers(3);
         Block twin = new Block(1, new Hash(9, 9, 9, 9), PARENT, 0, block.transactions(), List.of(), Bytes.EMPTY);
@@ -154,19 +197,16 @@ class BlockFileTest {
         return BlockFile.decode(file, encoded.info());
     }
 
+    private static Transaction payment(int number, Bytes data) {
+        Address from = new Address(0, 0, 2 * number);
+        Address to = new Address(0, 0, 2 * number + 1);
+        return new Transaction(
+                new Hash(0, 0, 0, number), from, to, Amount.ZERO, Amount.ZERO, 0, true, data, Bytes.EMPTY);
+    }
+
     private static Block paymentsBetweenStrangers(int count) {
-        List<Transaction> payments = IntStream.range(0, count)
-                .mapToObj(i -> new Transaction(
-                        new Hash(0, 0, 0, i),
-                        new Address(0, 0, 2 * i),
-                        new Address(0, 0, 2 * i + 1),
-                        Amount.ZERO,
-                        Amount.ZERO,
-                        0,
-                        true,
-                        Bytes.EMPTY,
-                        Bytes.EMPTY))
-                .toList();
+        List<Transaction> payments =
+                IntStream.range(0, count).mapToObj(i -> payment(i, Bytes.EMPTY)).toList();
         return new Block(1, new Hash(0, 0, 0, 1), PARENT, 0, payments, List.of(), Bytes.EMPTY);
     }
 }
