@@ -99,6 +99,19 @@ public final class BlockStore implements AutoCloseable {
         return files.isDamaged(hash) ? null : shelf.info(hash);
     }
 
+    /**
+     * What is on record for that hash, even if its file is damaged or missing. Null means that the store has never kept
+     * such a block; while it cannot be sure of that, it throws {@link DamagedDataException}.
+     */
+    public @Nullable BlockInfo describe(Hash hash) {
+        Holdings before = shelf.holdings();
+        BlockInfo block = shelf.describe(hash);
+        if (block == null && (settler.isRecovering(before) || settler.isRecovering(shelf.holdings()))) {
+            throw new DamagedDataException("the store is still replaying its settled log", null);
+        }
+        return block;
+    }
+
     /** Where a stored block's file is. The path never changes. */
     public Path path(Hash hash) {
         return folder.block(hash);

@@ -1,7 +1,6 @@
 package tipfleet.store;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -218,18 +217,7 @@ final class Settler implements AutoCloseable {
         }
         base = Base.open(folder, settings, files, onDamage);
         loggedAtOpening = log.count();
-        BaseView view = base.view();
-        shelf.advance(view, List.of());
-        try {
-            List<BlockInfo> settled = new ArrayList<>(shelf.holdings().unsettledBlocks());
-            settled.removeIf(block -> view.entry(block.hash()) == null);
-            shelf.advance(base.view(), settled);
-        } catch (DamagedDataException e) {
-            if (view.isSound()) {
-                closeBase();
-                throw new IOException(e.getMessage(), e);
-            }
-        }
+        shelf.adopt(base.view());
     }
 
     private void closeBase() throws IOException {

@@ -2,6 +2,7 @@ package tipfleet.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ final class Shelf {
 
     /** Durably stores a verified file. */
     synchronized void add(BlockInfo block, Path verified) throws IOException {
-        Settled settled = settled(block.hash());
+        Settled settled = settledIfKnown(block.hash());
         if (settled != null) {
             if (!settled.block().equals(block)) {
                 throw new IllegalArgumentException("block " + block + " is settled with other content");
@@ -71,8 +72,20 @@ final class Shelf {
     /** Deletes an unsettled block, if that is still allowed once the lock is held. */
     synchronized void discard(Hash hash, Predicate<BlockInfo> allowed) throws IOException {
         IndexedBlock block = holdings.unsettled().get(hash);
-        if (block != null && allowed.test(block.info())) {
-            change(now -> now.without(hash));
+        if (block == null || !allowed.test(block.info())) {
+            return;
+        }
+        // A settled block that was added again while the base could not be read has a marker too. Its file must stay.
+        boolean settled;
+        try {
+            settled = settled(hash) != null;
+        } catch (DamagedDataException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        change(now -> now.without(hash));
+        if (settled) {
+            files.unmark(block.info());
+        } else {
             files.delete(block.info());
         }
     }
@@ -95,20 +108,43 @@ final class Shelf {
         }
     }
 
+    /** Takes over the first view of a base that has just been opened. Blocks that it has are no longer unsettled. */
+    synchronized void adopt(BaseView view) throws IOException {
+        List<BlockInfo> settled = new ArrayList<>();
+        try {
+            holdings.unsettledBlocks().stream()
+                    .filter(block -> view.entry(block.hash()) != null)
+                    .forEach(settled::add);
+        } catch (DamagedDataException e) {
+            // The base has recorded any damage, and discard asks it again about each block that is left.
+        }
+        advance(view, settled);
+    }
+
     /** Moves a block that is in the log to the batch. It is null for an abandoned entry. */
     synchronized void settle(Settled entry, @Nullable IndexedBlock block) {
         change(now -> now.withSettled(entry, block));
     }
 
-    /** Any stored block, damaged or not. */
+    /** Any stored block, damaged or not. Throws {@link DamagedDataException} if the base cannot say. */
     @Nullable
-    BlockInfo info(Hash hash) {
+    BlockInfo describe(Hash hash) {
         IndexedBlock block = holdings.unsettled().get(hash);
         if (block != null) {
             return block.info();
         }
         Settled entry = settled(hash);
         return entry == null ? null : entry.block();
+    }
+
+    /** Like {@link #describe}, but null when the base cannot say. */
+    @Nullable
+    BlockInfo info(Hash hash) {
+        try {
+            return describe(hash);
+        } catch (DamagedDataException e) {
+            return null;
+        }
     }
 
     /** The block's layers, with a reference to their view of the base; or null. */
@@ -131,20 +167,29 @@ final class Shelf {
         }
     }
 
-    /** Null also when the base cannot say; the damage is then on record, and rebuilding it will sort the block out. */
+    /** A block that the base cannot vouch for is taken as unsettled. Rebuilding the base sorts it out. */
+    private @Nullable Settled settledIfKnown(Hash hash) {
+        try {
+            return settled(hash);
+        } catch (DamagedDataException e) {
+            return null;
+        }
+    }
+
     private @Nullable Settled settled(Hash hash) {
         while (true) {
             Holdings now = holdings;
             Settled batched = now.batch().entry(hash);
             BaseView base = now.base();
-            if (batched != null || base == null) {
+            if (batched != null) {
                 return batched;
+            }
+            if (base == null) {
+                throw new DamagedDataException("the base is not open", null);
             }
             if (base.tryRetain()) {
                 try (base) {
                     return base.entry(hash);
-                } catch (DamagedDataException e) {
-                    return null;
                 }
             }
         }

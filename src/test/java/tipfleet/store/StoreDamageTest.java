@@ -131,6 +131,7 @@ class StoreDamageTest {
         assertThat(store.inventory().recovering()).isTrue();
         assertThat(store.inventory().damaged()).extracting(BlockInfo::hash).containsExactly(lost.hash());
         assertThat(store.settled(0, 100)).isEqualTo(log);
+        assertThatThrownBy(() -> store.describe(chain.get(3).hash())).isInstanceOf(DamagedDataException.class);
 
         Stores.add(store, lost);
         Stores.recover(store);
@@ -191,10 +192,23 @@ class StoreDamageTest {
         restartAfter(() -> {});
         assertThat(store.inventory().damaged()).containsExactly(info);
         assertThat(store.has(rival.hash())).isFalse();
+        assertThat(store.describe(rival.hash())).isEqualTo(info);
+        assertThat(store.describe(Stores.ORIGIN)).isNull();
 
         Stores.add(store, rival);
         restartAfter(() -> {});
         assertThat(store.has(rival.hash())).isTrue();
+        assertWhole();
+    }
+
+    @Test
+    void aMarkerThatComesBackNeverCostsASettledBlockItsFile() throws IOException {
+        BlockInfo merged = log.getFirst().block();
+        restartAfter(() -> Files.createFile(folder.marker(merged)));
+
+        store.discard(merged.hash());
+
+        assertThat(folder.marker(merged)).doesNotExist();
         assertWhole();
     }
 
