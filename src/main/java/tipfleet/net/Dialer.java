@@ -65,6 +65,11 @@ public final class Dialer implements AutoCloseable {
         }
         long startNanos = System.nanoTime();
         ChannelFuture attempt = bootstrap.connect(address);
+        if (attempt.cause() != null) {
+            // With no descriptor for a socket, Netty gives a stand-in channel that never reports a close.
+            retry(attempt.cause().toString());
+            return;
+        }
         channel = attempt.channel();
         attempt.channel().closeFuture().addListener(_ -> {
             if (System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(1)) {

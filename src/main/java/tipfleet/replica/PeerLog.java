@@ -1,6 +1,7 @@
 package tipfleet.replica;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -61,7 +62,7 @@ final class PeerLog {
         try {
             try (ApiClient api = network.apiClient()) {
                 page = PeerApi.settled(api, peer, from, TIMEOUT);
-            } catch (IOException | ApiException e) {
+            } catch (IOException | UncheckedIOException | ApiException e) {
                 failure = "cannot read the settled log of " + peer.id() + ": " + e.getMessage();
             }
             Thread.sleep(page.isEmpty() ? PAUSE_AFTER_FAILURE : Duration.ZERO);
