@@ -29,7 +29,6 @@ final class ChainView {
     static final int MAX_BLOCKS_SCANNED = 10_000;
     static final int MAX_TRANSACTIONS_READ = 200_000;
     static final long MAX_BYTES_READ = 128L << 20;
-    private static final int PAGE = 256;
 
     private final Tip tip;
     private final Snapshot snapshot;
@@ -114,12 +113,12 @@ final class ChainView {
     void forEachTransaction(BlockHeader block, Consumer<StoredTransaction> action) {
         transactionsRead += block.transactionCount();
         requireWithin(transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
-        for (int first = 0; first < block.transactionCount(); first += PAGE) {
-            for (StoredTransaction transaction : snapshot.transactions(block, first, PAGE)) {
-                countBytes(transaction);
-                action.accept(transaction);
-            }
-        }
+        // One at a time: a block can be larger than a worker's share of the heap.
+        snapshot.transactions(block, 0, block.transactionCount(), transaction -> {
+            countBytes(transaction);
+            action.accept(transaction);
+            return true;
+        });
     }
 
     void countScannedBlocks(long blocks) {
