@@ -17,6 +17,7 @@ import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.net.ApiClient;
+import tipfleet.net.ApiException;
 import tipfleet.node.Lifecycle;
 import tipfleet.node.Resources;
 import tipfleet.node.SetupException;
@@ -169,7 +170,7 @@ final class UpCommand implements Callable<Integer> {
             try {
                 ticker.lines(admin.fleet()).forEach(System.out::println);
                 reachable = true;
-            } catch (IOException e) {
+            } catch (IOException | ApiException e) {
                 if (reachable) {
                     System.out.println("No coordinator answers.");
                 }
