@@ -2,13 +2,13 @@ package tipfleet.relay;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -16,9 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tipfleet.blockfile.ChunkDigests;
 import tipfleet.chain.BlockInfo;
-import tipfleet.ledger.Hash;
 
-/** One block file on its way into a staging file. After {@link #open}, the event loop owns it. */
+/** One block file on its way into a staging file. Once it is made, the event loop owns it. */
 final class Download {
     /** The disk works while the network does, so that the last sync has little left to write. */
     private static final int CHUNKS_PER_SYNC = 16;
@@ -37,49 +36,21 @@ final class Download {
     private final Loop loop;
     private final Path path;
     private final ChunkFile file;
-    private final boolean resumed;
     private final BitSet missing = new BitSet();
-    private byte[] leftoverDigests = new byte[0];
     private int unsyncedChunks;
     private boolean syncing;
 
-    private Download(BlockInfo block, Urgency urgency, Loop loop, Path path, FileChannel channel) throws IOException {
+    Download(BlockInfo block, Urgency urgency, Loop loop, Path staging) throws IOException {
         this.block = block;
         this.urgency = urgency;
         this.loop = loop;
-        this.path = path;
-        resumed = channel.truncate(block.sizeBytes()).size() > 0;
-        file = new ChunkFile(channel, block.sizeBytes());
+        path = staging;
+        file = new ChunkFile(FileChannel.open(staging, CREATE, TRUNCATE_EXISTING, READ, WRITE), block.sizeBytes());
         missing.set(0, chunkCount());
-    }
-
-    static Download open(BlockInfo block, Urgency urgency, Loop loop, Path staging) throws IOException {
-        FileChannel channel = FileChannel.open(staging, CREATE, READ, WRITE);
-        try {
-            return new Download(block, urgency, loop, staging, channel);
-        } catch (IOException e) {
-            channel.close();
-            throw e;
-        }
     }
 
     int chunkCount() {
         return ChunkDigests.chunkCount(block.sizeBytes());
-    }
-
-    /** Hashes what an earlier attempt left in the file, and then goes on. */
-    void examineLeftovers(Runnable then) {
-        if (!resumed) {
-            then.run();
-            return;
-        }
-        loop.offload(
-                () -> Shelf.digests(path),
-                digests -> {
-                    leftoverDigests = digests.toBytes();
-                    then.run();
-                },
-                result::completeExceptionally);
     }
 
     /** Takes the verified manifest, and returns the share through which others get this file's chunks. */
@@ -87,14 +58,6 @@ final class Download {
         file.retain();
         share = new Share(block.hash(), manifest, file);
         share.pinned = true;
-        byte[] expected = manifest.toBytes();
-        for (int at = 0; at < Math.min(leftoverDigests.length, expected.length); at += Hash.BYTES) {
-            if (Arrays.equals(leftoverDigests, at, at + Hash.BYTES, expected, at, at + Hash.BYTES)) {
-                missing.clear(at / Hash.BYTES);
-                unsyncedChunks++;
-            }
-        }
-        syncIfDue();
         return share;
     }
 

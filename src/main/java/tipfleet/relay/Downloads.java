@@ -57,7 +57,7 @@ final class Downloads implements Connection.Handler {
 
     void start(Download download) {
         download.result.whenComplete((_, _) -> loop.execute(() -> end(download)));
-        download.examineLeftovers(() -> admit(download));
+        admit(download);
     }
 
     void close() {
@@ -204,13 +204,7 @@ final class Downloads implements Connection.Handler {
         if (download == null || download.share != null || download.result.isDone()) {
             return;
         }
-        Share share = download.begin(manifest);
-        for (int chunk = 0; chunk < manifest.count(); chunk++) {
-            if (!download.lacks(chunk)) {
-                gained(share, chunk);
-            }
-        }
-        uploads.share(share);
+        uploads.share(download.begin(manifest));
     }
 
     /** Returns false if the source sent something else than the chunk. */
@@ -231,15 +225,11 @@ final class Downloads implements Connection.Handler {
         try {
             download.write(chunk.chunk(), bytes);
             download.newsNanos = System.nanoTime();
-            gained(share, chunk.chunk());
+            scheduler.held(share.digest, chunk.chunk());
+            uploads.gained(share, chunk.chunk());
         } catch (IOException e) {
             download.result.completeExceptionally(e);
         }
         return true;
-    }
-
-    private void gained(Share share, int chunk) {
-        scheduler.held(share.digest, chunk);
-        uploads.gained(share, chunk);
     }
 }

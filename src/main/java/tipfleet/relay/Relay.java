@@ -22,7 +22,7 @@ public final class Relay implements AutoCloseable {
     private Relay(Network network, int port, EventLoop eventLoop, BlockFiles files, PrometheusRegistry registry) {
         RelayMetrics metrics = new RelayMetrics(registry);
         loop = new Loop(eventLoop);
-        uploads = new Uploads(loop, new Shelf(files), metrics);
+        uploads = new Uploads(loop, new ShareOpener(files), metrics);
         downloads = new Downloads(
                 loop,
                 (to, setup) -> network.dialInTheClear(eventLoop, to, Connection.SERVICE, setup),
@@ -54,8 +54,8 @@ public final class Relay implements AutoCloseable {
      * Fetches a block that the tip may be waiting for, and passes its chunks on meanwhile. Earlier calls have priority.
      *
      * <p>The result completes, on the event loop, when {@code staging} is whole, verified and synced; its name is not
-     * synced. It never times out, and fails only if this node's disk does. Cancelling it leaves the file, and the good
-     * chunks of an existing file are kept. The caller's thread opens the file, so it is never created after a cancel.
+     * synced. It never times out, and fails only if this node's disk does. It empties an existing file, and
+     * cancelling it leaves the file. The caller's thread opens the file, so it is never created after a cancel.
      * A block may have one fetch at a time.
      */
     public CompletableFuture<Void> fetch(BlockInfo block, Path staging) {
@@ -69,7 +69,7 @@ public final class Relay implements AutoCloseable {
 
     /** Starts spreading a new block from the only node that has it. The caller vouches for the file and its digests. */
     public void seed(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
-        Share share = Shelf.openWhole(block.hash(), manifest, file);
+        Share share = ShareOpener.openWhole(block.hash(), manifest, file);
         share.pinned = true;
         share.offers.startRationing();
         loop.execute(() -> {
@@ -90,7 +90,7 @@ public final class Relay implements AutoCloseable {
 
     private CompletableFuture<Void> fetch(BlockInfo block, Path staging, Urgency urgency) {
         try {
-            Download download = Download.open(block, urgency, loop, staging);
+            Download download = new Download(block, urgency, loop, staging);
             loop.execute(() -> downloads.start(download));
             return download.result;
         } catch (IOException e) {

@@ -30,7 +30,7 @@ final class Uploads implements Connection.Handler {
     private record Waiting(Connection sink, Message.Request request) {}
 
     private final Loop loop;
-    private final Shelf shelf;
+    private final ShareOpener opener;
     private final RelayMetrics metrics;
     private final Map<Connection, Set<Hash>> wants = new LinkedHashMap<>();
     private final Map<Hash, Share> shares = new HashMap<>();
@@ -41,9 +41,9 @@ final class Uploads implements Connection.Handler {
     private boolean throttleTimerSet;
     private boolean closed;
 
-    Uploads(Loop loop, Shelf shelf, RelayMetrics metrics) {
+    Uploads(Loop loop, ShareOpener opener, RelayMetrics metrics) {
         this.loop = loop;
-        this.shelf = shelf;
+        this.opener = opener;
         this.metrics = metrics;
         announceSoon = loop.coalesced(ANNOUNCE_GAP, this::announce);
     }
@@ -125,7 +125,7 @@ final class Uploads implements Connection.Handler {
 
     private void openStored(Message.Want want) {
         loop.offload(
-                () -> shelf.open(want.block(), want.digest()),
+                () -> opener.open(want.block(), want.digest()),
                 found -> {
                     opening.remove(want.digest());
                     if (shares.containsKey(want.digest())) {
@@ -215,7 +215,7 @@ final class Uploads implements Connection.Handler {
         }
         share.file.retain();
         loop.offload(
-                () -> shelf.recheck(share, corrupt.chunk()),
+                () -> opener.recheck(share, corrupt.chunk()),
                 sound -> {
                     share.file.release();
                     if (sound) {

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -163,26 +162,12 @@ class RelayTest {
     }
 
     @Test
-    void aResumedFetchKeepsTheGoodChunksOnly() throws IOException {
-        byte[] leftover = Arrays.copyOf(BLOCK.bytes(), BLOCK.bytes().length + 1000);
-        leftover[7 * CHUNK_BYTES] ^= 1;
-        leftover[9 * CHUNK_BYTES] ^= 1;
-        Files.write(replica.path(BLOCK), leftover);
+    void aFetchReplacesWhateverTheFileHeld() throws IOException {
+        Files.write(replica.path(BLOCK), new byte[BLOCK.bytes().length + 1000]);
         feed.seed(BLOCK);
         replica.pullFrom(feed.peer);
 
         assertArrives(replica.fetch(BLOCK), replica, BLOCK);
-        assertThat(replica.metric("received_bytes")).isEqualTo(2 * CHUNK_BYTES);
-    }
-
-    @Test
-    void aWholeLeftoverNeedsNoChunks() throws IOException {
-        Files.write(replica.path(BLOCK), BLOCK.bytes());
-        feed.store(BLOCK);
-        replica.pullFrom(feed.peer);
-
-        assertArrives(replica.fetch(BLOCK), replica, BLOCK);
-        assertThat(replica.metric("received_bytes")).isZero();
     }
 
     @Test

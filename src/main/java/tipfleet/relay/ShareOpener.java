@@ -14,7 +14,7 @@ import tipfleet.ledger.Hash;
 import tipfleet.node.LowPriority;
 
 /** Opens stored block files for sending. It blocks, so it is used off the event loop. */
-final class Shelf {
+final class ShareOpener {
     /**
      * However many peers are rebuilding, files are hashed one at a time and behind queries. On a virtual thread, a read
      * from a cold disk would keep a one-core machine's only carrier from syncing the live block.
@@ -23,7 +23,7 @@ final class Shelf {
 
     private final BlockFiles files;
 
-    Shelf(BlockFiles files) {
+    ShareOpener(BlockFiles files) {
         this.files = files;
     }
 
@@ -41,7 +41,7 @@ final class Shelf {
         return Optional.of(openWhole(block, manifest, path.get()));
     }
 
-    static ChunkDigests digests(Path file) throws IOException {
+    private static ChunkDigests digests(Path file) throws IOException {
         FutureTask<ChunkDigests> task = new FutureTask<>(() -> ChunkDigests.of(file));
         HASHING.execute(task);
         try {
