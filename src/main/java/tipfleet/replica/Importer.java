@@ -25,7 +25,7 @@ import tipfleet.relay.Relay;
 import tipfleet.store.BlockStore;
 import tipfleet.store.Inventory;
 
-/** Keeps the store in step with the chain. After every event, its one thread makes an {@link ImportPlan} and acts on it. */
+/** Keeps the store in step with the chain. After any events, its one thread makes an {@link ImportPlan} and acts on it. */
 final class Importer implements AutoCloseable {
     /** Timeouts and retries have no timers of their own; they are noticed by the next plan. */
     private static final long REPLAN_MILLIS = 500;
@@ -52,12 +52,13 @@ final class Importer implements AutoCloseable {
     private final Consumer<Progress> onProgress;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, LowPriority.threads("import", 0), new ThreadPoolExecutor.DiscardPolicy());
-    private final Downloads downloads;
+    private final Fetcher fetcher;
     private final PeerLog peerLog;
     private final Merger merger;
 
     private volatile Chain chain = Chain.EMPTY;
     private List<Settled> unapplied = List.of();
+    private boolean planQueued;
 
     Importer(
             BlockStore store,
@@ -70,7 +71,7 @@ final class Importer implements AutoCloseable {
         this.store = store;
         this.limits = limits;
         this.onProgress = onProgress;
-        downloads = new Downloads(store, relay, stalls, this::thenPlan);
+        fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
         peerLog = new PeerLog(
                 network,
                 this::thenPlan,
@@ -102,17 +103,22 @@ final class Importer implements AutoCloseable {
     public void close() {
         thread.close();
         merger.close();
-        downloads.stop().close();
+        fetcher.stop().close();
     }
 
+    /** Events that queue up share one plan: a scrub can find a thousand damaged files a second, and a plan lists all. */
     private void thenPlan(Runnable event) {
         thread.execute(Lifecycle.orCrash(() -> {
             event.run();
-            plan();
+            if (!planQueued) {
+                planQueued = true;
+                thread.execute(Lifecycle.orCrash(this::plan));
+            }
         }));
     }
 
     private void plan() {
+        planQueued = false;
         Chain planned = chain;
         Inventory inventory = store.inventory();
         Stock stock =
@@ -125,7 +131,7 @@ final class Importer implements AutoCloseable {
 
         // Before the coordinator has spoken, the empty chain says nothing about which files are needed.
         String discardTrouble = planned.root() == null || inventory.recovering() ? null : discard(plan.discard());
-        downloads.want(
+        fetcher.want(
                 inventory.recovering() ? inventory.damaged() : plan.fetch(),
                 block -> planned.find(block.hash()) != null);
         merger.offer(applicable(stock.files()));
@@ -135,7 +141,7 @@ final class Importer implements AutoCloseable {
         }
 
         String trouble = Stream.of(
-                        discardTrouble, downloads.trouble(), merger.trouble(), readsLog ? peerLog.trouble() : null)
+                        discardTrouble, fetcher.trouble(), merger.trouble(), readsLog ? peerLog.trouble() : null)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -161,7 +167,7 @@ final class Importer implements AutoCloseable {
     private List<Settled> applicable(Set<BlockInfo> files) {
         List<Settled> entries = new ArrayList<>();
         for (Settled entry : unapplied) {
-            if (!files.contains(entry.block()) && !(entry.abandoned() && downloads.overdue(entry.block()))) {
+            if (!files.contains(entry.block()) && !(entry.abandoned() && fetcher.overdue(entry.block()))) {
                 break;
             }
             entries.add(entry);

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
@@ -22,44 +24,54 @@ import tipfleet.relay.Relay;
 import tipfleet.store.BlockStore;
 
 /** The blocks on their way from the relay into the store. The importer's thread owns it. */
-final class Downloads {
+final class Fetcher {
     private static final int OLD_BLOCKS_AT_ONCE = 8;
-    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
-    /** An old block that no peer supplies gives its turn to others after this long, and is then tried again. */
-    private static final Duration TURN = Duration.ofSeconds(3);
 
-    private record Download(BlockInfo block, boolean live, long startNanos, CompletableFuture<Void> fetch) {
-        boolean overdue() {
-            return System.nanoTime() - startNanos > TURN.toNanos();
-        }
-    }
+    /** Old blocks that no peer supplies stay asked for. Only this many do, so they cannot crowd out more urgent ones. */
+    static final int MOST_OLD_BLOCKS = 64;
+
+    /** An old block that no peer supplies gives its turn to the next after this long. */
+    static final Duration TURN = Duration.ofSeconds(3);
+
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+    private record Download(BlockInfo block, boolean live, long startNanos, CompletableFuture<Void> fetch) {}
 
     private final BlockStore store;
     private final Relay relay;
     private final Stalls stalls;
     private final Executor importer;
+    private final LongSupplier clock;
     private final ExecutorService adders = Executors.newFixedThreadPool(2, LowPriority.threads("add", 0));
     private final Map<Hash, Download> running = new HashMap<>();
-    private long pausedUntilNanos = System.nanoTime();
+    private long pausedUntilNanos;
     private @Nullable String trouble;
 
     /** @param importer runs a task on the owning thread, and then makes a new plan */
-    Downloads(BlockStore store, Relay relay, Stalls stalls, Executor importer) {
+    Fetcher(BlockStore store, Relay relay, Stalls stalls, Executor importer, LongSupplier clock) {
         this.store = store;
         this.relay = relay;
         this.stalls = stalls;
         this.importer = importer;
+        this.clock = clock;
+        pausedUntilNanos = clock.getAsLong();
     }
 
     /** Makes the running downloads match the wanted blocks, which are in order of urgency. */
     void want(List<BlockInfo> wanted, Predicate<BlockInfo> live) {
-        Set<BlockInfo> stillWanted = Set.copyOf(wanted);
-        List.copyOf(running.values()).stream()
-                .filter(download -> !stillWanted.contains(download.block()))
-                .forEach(download -> download.fetch().cancel(false));
+        Set<BlockInfo> chosen = new LinkedHashSet<>();
+        int old = 0;
         for (BlockInfo block : wanted) {
+            if (live.test(block) || ++old <= MOST_OLD_BLOCKS) {
+                chosen.add(block);
+            }
+        }
+        List.copyOf(running.values()).stream()
+                .filter(download -> !chosen.contains(download.block()))
+                .forEach(download -> download.fetch().cancel(false));
+        for (BlockInfo block : chosen) {
             boolean isLive = live.test(block);
-            if (System.nanoTime() - pausedUntilNanos >= 0
+            if (clock.getAsLong() - pausedUntilNanos >= 0
                     && !running.containsKey(block.hash())
                     && (isLive || hasRoomForOld())) {
                 start(block, isLive);
@@ -70,7 +82,7 @@ final class Downloads {
     /** Whether peers have been asked for this block for a while, in vain. */
     boolean overdue(BlockInfo block) {
         Download download = running.get(block.hash());
-        return download != null && download.overdue();
+        return download != null && isOverdue(download);
     }
 
     /** Why the last download failed, until one succeeds. */
@@ -85,11 +97,15 @@ final class Downloads {
         return adders;
     }
 
+    private boolean isOverdue(Download download) {
+        return clock.getAsLong() - download.startNanos() > TURN.toNanos();
+    }
+
     private boolean hasRoomForOld() {
-        List<Download> old =
-                running.values().stream().filter(download -> !download.live()).toList();
-        return old.size() < 8 * OLD_BLOCKS_AT_ONCE
-                && old.stream().filter(download -> !download.overdue()).count() < OLD_BLOCKS_AT_ONCE;
+        long inTurn = running.values().stream()
+                .filter(download -> !download.live() && !isOverdue(download))
+                .count();
+        return inTurn < OLD_BLOCKS_AT_ONCE;
     }
 
     private void start(BlockInfo block, boolean live) {
@@ -101,7 +117,7 @@ final class Downloads {
             return;
         }
         CompletableFuture<Void> fetch = live ? relay.fetch(block, staging) : relay.fetchOld(block, staging);
-        running.put(block.hash(), new Download(block, live, System.nanoTime(), fetch));
+        running.put(block.hash(), new Download(block, live, clock.getAsLong(), fetch));
         fetch.thenRunAsync(() -> add(block, staging), adders)
                 .whenCompleteAsync((_, failure) -> finished(block, staging, fetch.isCancelled(), failure), importer);
     }
@@ -133,6 +149,6 @@ final class Downloads {
 
     private void failed(BlockInfo block, Throwable cause) {
         trouble = "cannot store block " + block + ": " + cause.getMessage();
-        pausedUntilNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+        pausedUntilNanos = clock.getAsLong() + PAUSE_AFTER_FAILURE.toNanos();
     }
 }
