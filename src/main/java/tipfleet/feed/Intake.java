@@ -32,6 +32,9 @@ final class Intake {
     Receipt.Status accept(EncodedBlock encoded) throws InterruptedException {
         BlockInfo block = encoded.info();
         if (isSettled(block, registrar.awaitChain())) {
+            // Replicas may all have lost its file. Those that are asking for it get it now.
+            storeAndOffer(encoded);
+            spool.release(block.digest(), false);
             return Receipt.Status.TIP;
         }
         Verdict verdict = storeAndRegister(encoded);
@@ -63,25 +66,34 @@ final class Intake {
 
     private Verdict storeAndRegister(EncodedBlock encoded) throws InterruptedException {
         BlockInfo block = encoded.info();
+        // Replicas ask for the bytes the moment they hear of the block, so the offer comes first.
+        storeAndOffer(encoded);
+        boolean mayBeRegistered = true;
+        try {
+            Verdict verdict = registrar.register(block);
+            mayBeRegistered = accepts(verdict);
+            return verdict;
+        } finally {
+            spool.release(block.digest(), mayBeRegistered);
+        }
+    }
+
+    /** If this returns, the caller must release the block's file in the spool. */
+    private void storeAndOffer(EncodedBlock encoded) {
+        BlockInfo block = encoded.info();
         boolean had = spool.has(block.digest());
         try {
             spool.put(encoded);
         } catch (IOException e) {
             throw diskFailure(block, e);
         }
-        boolean mayBeRegistered = true;
         try {
-            // Replicas ask for the bytes the moment they hear of the block, so the offer comes first.
             if (!had) {
                 relay.seed(block, encoded.chunks(), spool.path(block.digest()));
             }
-            Verdict verdict = registrar.register(block);
-            mayBeRegistered = accepts(verdict);
-            return verdict;
         } catch (IOException e) {
+            spool.release(block.digest(), false);
             throw diskFailure(block, e);
-        } finally {
-            spool.release(block.digest(), mayBeRegistered);
         }
     }
 
