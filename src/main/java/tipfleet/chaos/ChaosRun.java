@@ -87,7 +87,7 @@ public final class ChaosRun {
         }
         Path directory = settings.fleet().directory();
         Summaries summaries = Summaries.read(List.of(records));
-        testbed.fleet().awaitListening();
+
         Exports.verify(directory, settings.ledger(), summaries.tips(), settings.exports(), log);
         Report report = new Report(summaries, FaultLogParser.read(records.resolve(FaultLog.FILE_NAME)));
         report.writeTimeline(directory.resolve(TIMELINE));

@@ -19,15 +19,22 @@ final class DiskContents {
     /** Empties the folder, which stays because it may be a mount point. */
     static void wipe(Path data) throws IOException, InterruptedException {
         Tools.run("find", data, "-mindepth", "1", "-delete");
+        sync(data);
     }
 
     static void replace(Path data, Path withContentsOf) throws IOException, InterruptedException {
         wipe(Files.createDirectories(data));
         Tools.run("cp", "-a", withContentsOf + "/.", data);
+        sync(data);
+    }
+
+    /** A later power loss must drop only what the node itself failed to sync. */
+    private static void sync(Path data) throws IOException, InterruptedException {
+        Tools.run("find", data, "-exec", "sync", "{}", "+");
     }
 
     /** Inverts a few bytes in the largest file, the newest, or any one, and says where. */
-    static String damage(Path data, RandomGenerator random) throws IOException {
+    static String damage(Path data, RandomGenerator random) throws IOException, InterruptedException {
         List<File> files;
         try (Stream<Path> walk = Files.walk(data)) {
             files = walk.sorted()
@@ -53,6 +60,7 @@ final class DiskContents {
                 file.write(~original);
             }
         }
+        sync(victim.toPath());
         return "%s at byte %d of %d".formatted(victim, start, victim.length());
     }
 }

@@ -49,7 +49,7 @@ final class Injector {
             stepClocks(nodes, Duration.ZERO);
             return;
         }
-        supervisor.handOver(nodes);
+        supervisor.handOver(nodes, step.kind());
         if (step.kind() == FaultKind.OLD_DISK) {
             keepCopies(nodes);
         }

@@ -17,11 +17,13 @@ final class Supervisor {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int MAX_CRASHES = 10;
+    private static final int EXIT_SETUP = 2;
 
     private final Testbed testbed;
     private final FaultLogWriter log;
     private final Set<LocalNode> faulty = new HashSet<>();
     private final Set<LocalNode> recovering = ConcurrentHashMap.newKeySet();
+    private final Set<LocalNode> damaged = ConcurrentHashMap.newKeySet();
     private int crashes;
 
     Supervisor(Testbed testbed, FaultLogWriter log) {
@@ -30,8 +32,11 @@ final class Supervisor {
     }
 
     /** Leaves the nodes alone until they are released. */
-    synchronized void handOver(List<LocalNode> nodes) {
+    synchronized void handOver(List<LocalNode> nodes, FaultKind kind) {
         faulty.addAll(nodes);
+        if (kind == FaultKind.DAMAGE) {
+            damaged.addAll(nodes);
+        }
     }
 
     /** Starts the node if it is not running, as after a kill, or if it would not go on with a full disk. */
@@ -48,6 +53,7 @@ final class Supervisor {
         restartCrashed();
         for (LocalNode node : new HashSet<>(recovering)) {
             if (testbed.isReady(node) && recovering.remove(node)) {
+                damaged.remove(node);
                 log.ready(node.id());
             }
         }
@@ -76,12 +82,17 @@ final class Supervisor {
         return crashes >= MAX_CRASHES;
     }
 
-    private synchronized void restartCrashed() throws IOException {
+    private synchronized void restartCrashed() throws IOException, InterruptedException {
         for (LocalNode node : testbed.fleet().nodes()) {
             if (!node.isAlive() && !faulty.contains(node) && !gaveUp()) {
                 crashes++;
                 LOG.warn("{} ended by itself with status {}; see {}", node, node.exitStatus(), node.log());
-                log.began(FaultKind.CRASH, List.of(node.id()));
+                // A node that cannot tell whose folder it has must ask its operator, who would empty it.
+                boolean askedForHelp = damaged.remove(node) && node.exitStatus() == EXIT_SETUP;
+                log.began(askedForHelp ? FaultKind.WIPE : FaultKind.CRASH, List.of(node.id()));
+                if (askedForHelp) {
+                    DiskContents.wipe(node.data());
+                }
                 log.healing(List.of(node.id()));
                 release(node);
             }

@@ -55,7 +55,6 @@ final class Volumes {
         }
         DiskContents.replace(data, contents);
         Tools.run("rm", "-r", contents);
-        Tools.run("sync", "--file-system", data);
     }
 
     /** Leaves no free space. */
