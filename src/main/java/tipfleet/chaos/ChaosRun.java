@@ -35,7 +35,7 @@ public final class ChaosRun {
     private static final Duration PATROL = Duration.ofMillis(100);
     private static final Duration RPC_PAUSE = Duration.ofMillis(20);
     private static final Duration SAMPLING = Duration.ofSeconds(5);
-    private static final int CHAINS = 2;
+    private static final int REQUESTS_PER_CHAIN = 1000;
     private static final int REQUESTS_PER_THREAD = 10_000;
 
     /**
@@ -133,7 +133,8 @@ public final class ChaosRun {
                 (int) Math.ceil(settings.rate() / REQUESTS_PER_THREAD),
                 Patience.STANDARD,
                 null,
-                new LoadSettings.Recording(records, HOST, Duration.ZERO, CHAINS));
+                new LoadSettings.Recording(
+                        records, HOST, Duration.ZERO, (int) Math.ceil(settings.rate() / REQUESTS_PER_CHAIN)));
     }
 
     private void requireNamedNodes() {

@@ -25,24 +25,30 @@ public final class Sandbox {
 
     /** Runs {@code tipfleet chaos} with these arguments in new namespaces, and returns its exit status. */
     public static int relaunch(List<String> arguments) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of("unshare", "--net", "--mount"));
-        if (!isRoot()) {
-            command.add("--map-root-user");
-        }
-        List<String> java = Installation.command("tool", "chaos");
-        command.add(java.getFirst());
-        command.add("-D" + OUTSIDE + "=" + String.join(",", namespaces()));
-        command.addAll(java.subList(1, java.size()));
-        command.addAll(arguments);
-        ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-        // Debian keeps nft and mkfs off an ordinary user's path.
-        builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, system) -> path + ":" + system);
-        Process inside = Tools.start(builder);
+        List<String> java = new ArrayList<>(Installation.command("tool", "chaos"));
+        java.addAll(1, SharedCores.jvmOptions());
+        java.addAll(arguments);
+        Process inside = Tools.start(around(java).inheritIO());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             inside.destroy();
             inside.onExit().join();
         }));
         return inside.waitFor();
+    }
+
+    /** Wraps a {@code java} command, whose program may then {@link #enter}. */
+    static ProcessBuilder around(List<String> java) throws IOException {
+        List<String> command = new ArrayList<>(List.of("unshare", "--net", "--mount"));
+        if (!isRoot()) {
+            command.add("--map-root-user");
+        }
+        command.add(java.getFirst());
+        command.add("-D" + OUTSIDE + "=" + String.join(",", namespaces()));
+        command.addAll(java.subList(1, java.size()));
+        ProcessBuilder builder = new ProcessBuilder(command);
+        // Debian keeps nft and mkfs off an ordinary user's path.
+        builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, system) -> path + ":" + system);
+        return builder;
     }
 
     static Sandbox enter() throws IOException, InterruptedException {
@@ -71,7 +77,8 @@ public final class Sandbox {
         Files.writeString(Path.of("/proc/sys/net", name), Integer.toString(value));
     }
 
-    private static boolean isRoot() throws IOException {
+    /** Whether this user may make power losses. */
+    public static boolean isRoot() throws IOException {
         return Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
     }
 

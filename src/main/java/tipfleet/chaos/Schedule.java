@@ -86,7 +86,7 @@ public final class Schedule {
         return episodes.stream().flatMap(episode -> episode.steps().stream());
     }
 
-    boolean has(FaultKind kind) {
+    public boolean has(FaultKind kind) {
         return steps().anyMatch(step -> step.kind() == kind);
     }
 

@@ -49,7 +49,10 @@ final class Testbed implements AutoCloseable {
             throw new IOException("the run was stopped");
         }
         Map<String, String> environment = clocks == null ? Map.of() : clocks.environment(node);
-        node.start(process -> process.environment().putAll(environment));
+        node.start(process -> {
+            process.command().addAll(1, SharedCores.jvmOptions());
+            process.environment().putAll(environment);
+        });
     }
 
     LocalFleet fleet() {

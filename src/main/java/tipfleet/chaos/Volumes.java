@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import tipfleet.node.Folders;
 import tipfleet.node.SetupException;
 import tipfleet.record.FaultKind;
 
@@ -54,7 +55,7 @@ final class Volumes {
             mountImage(data);
         }
         DiskContents.replace(data, contents);
-        Tools.run("rm", "-r", contents);
+        Folders.delete(contents);
     }
 
     /** Leaves no free space. */

@@ -74,7 +74,7 @@ final class RefusalCheck {
                             Times.moment(cut.start()),
                             Times.moment(Math.min(cut.end(), run.watched().end())),
                             Times.moment(Math.max(answer.first().sent(), silent.start())),
-                            Times.moment(answer.last().sent())));
+                            Times.moment(Math.min(answer.last().sent(), silent.end()))));
         }
     }
 

@@ -24,6 +24,7 @@ import tipfleet.fleet.FleetSettings;
 import tipfleet.fleet.Role;
 import tipfleet.node.SetupException;
 import tipfleet.protocol.ReadMode;
+import tipfleet.record.FaultKind;
 import tipfleet.synthetic.LedgerSettings;
 
 @Command(
@@ -102,6 +103,9 @@ final class ChaosCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ChaosSettings settings = settings();
         if (!Sandbox.isInside()) {
+            if (settings.schedule().has(FaultKind.POWER_LOSS) && !Sandbox.isRoot()) {
+                throw new SetupException("power loss needs root, to mount each node's disk on a loop device");
+            }
             List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
             List<String> options = new ArrayList<>(arguments);
             options.remove(spec.name());

@@ -67,7 +67,7 @@ class ForksIT {
         Block tip = from;
         for (int depth = 1; depth <= DEEPEST_FORK; depth++) {
             for (int length = Math.max(1, depth - 1); length <= depth + 1; length++) {
-                tip = grow(grow(tip.ancestor(depth), length), 2);
+                tip = grow(tip.ancestor(depth), length);
             }
         }
         return tip;
