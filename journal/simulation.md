@@ -29,8 +29,8 @@ REMOVAL_OUTLIVES_ITS_TERM                    {P2 real-time order=5}
 LATE_GRANT_ACCEPTED                          {P2 real-time order=10}
 LATE_ACKNOWLEDGEMENT_ACCEPTED                {P2 real-time order=49}
 FULL_GRANT_TO_A_JOINER_IN_MID_CUT            {P2 real-time order=172}
-FULL_GRANT_TO_A_RENEWAL_IN_MID_CUT           {P2 real-time order=208, P4 deadline=12, P4 progress=87}
-GRANT_WHILE_REMOVAL_IS_UNCOMMITTED           {P2 real-time order=23}
+FULL_GRANT_TO_A_RENEWAL_IN_MID_CUT           {P2 real-time order=208, P4 deadline=12, P4 progress=86}
+GRANT_WHILE_REMOVAL_IS_UNCOMMITTED           {P2 real-time order=24}
 NEW_LEADER_SKIPS_THE_WAIT_FOR_F              {P2 real-time order=42}
 NEW_LEADER_SKIPS_INHERITED_LEASES            {P2 real-time order=51}
 NEW_LEADER_SKIPS_LEASES_OF_THE_REMOVED       {P2 real-time order=2}
@@ -41,10 +41,11 @@ SILENCE_LOGGED_ONLY_WHEN_A_LONG_LEASE_ENDS   {P4 deadline=21, P4 removal=5}
 NEW_LEADER_RESTARTS_THE_LONG_GRACE           {P4 deadline=6}
 CACHED_TIP                                   {P2 real-time order=433, P3 cut off=9}
 READ_CONFIRMED_BY_AN_EARLIER_RENEWAL         {P2 real-time order=12, P3 cut off=14}
-STEP_BACK_TO_THE_COMMON_ANCESTOR             {P2 no step back=212}
-HOLDING_BEFORE_FSYNC                         {P4 progress=3, P5 durable=465, P5 kept=9}
+STEP_BACK_TO_THE_COMMON_ANCESTOR             {P2 no step back=211}
+HOLDING_BEFORE_FSYNC                         {P4 progress=3, P5 durable=421, P5 kept=63}
 MERGING_TOO_EARLY                            {P1 right answers=355}
-DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN         {P5 durable=4, P5 kept=104}
+DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN         {P4 progress=1, P5 durable=4, P5 kept=110}
+DISCARDING_ABANDONED_TIPS                    {P4 progress=23, P5 kept=156}
 REFUSING_EVERYTHING                          {P4 progress=500}
 ```
 
@@ -81,3 +82,17 @@ In all, the simulation found three real bugs: [one in the limit ahead of the tip
 
 Its profile also showed 60% of the time in `BlockInfo.hashCode`: nested records hash through method handles that the JIT
 did not inline. Hashing the digest alone halved the time for a seed.
+
+## The three changes, checked by a second model
+
+Each old test was wrong, and no defect was found behind it. But each replacement excused more than the promises do.
+
+| Change | Was the old test wrong? | What the replacement let through | Now |
+| --- | --- | --- | --- |
+| Disks of second processes | Yes. P5 covers restarts and power loss, not the destruction of every copy. | Each such disk was a full backup that never failed, so it could hide a later loss. | Only blocks that no replica's own disk has are salvaged. |
+| A rebuild is progress | Yes. P4 lets the tip wait while a block has too few copies. | Any merge on any disk restarted the 5 s, even with enough copies. | It counts only while the next block has too few holders, or most replicas lack it. |
+| Spare copies | Yes. P5 keeps the block, not each copy. | A replica could drop a block that it knew was served, and wiped disks could count as all the copies left. | The replica must not have heard that it was served, and a real copy must remain. |
+
+The tighter checkers pass the same 100,000 seeds. Just two discards of a served block occur in them, both in fleets of
+three, and both leave two real copies. A new planted bug, `DISCARDING_ABANDONED_TIPS`, breaks P5 in 156 of 500 seeds,
+against 134 under the looser checkers. The six seeds that lost their disks were judged from the code, not replayed.

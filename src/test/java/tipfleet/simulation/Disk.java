@@ -39,6 +39,12 @@ final class Disk {
         applied++;
     }
 
+    void erase(Set<BlockInfo> blocks) {
+        files.removeAll(blocks);
+        base.removeAll(blocks);
+        archive.removeAll(blocks);
+    }
+
     boolean hasDurably(BlockInfo block) {
         return files.contains(block) || base.contains(block) || archive.contains(block);
     }

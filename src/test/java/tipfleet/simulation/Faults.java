@@ -140,11 +140,16 @@ final class Faults {
         return restart;
     }
 
-    /** Starts a second process with the same id, on a copy of the disk. */
+    /**
+     * Starts a second process with the same id, on a copy of the disk. When it ends, only the blocks that no replica's
+     * own disk has are salvaged: a whole spare disk would cover up later losses.
+     */
     Runnable twin(ReplicaHost replica) {
         say("twin", replica);
-        world.twinDisks.add(replica.disk.copy());
-        return world.newReplica(replica.index, world.twinDisks.getLast())::kill;
+        Disk disk = replica.disk.copy();
+        world.twinDisks.add(disk);
+        ReplicaHost twin = world.newReplica(replica.index, disk);
+        return all(twin::kill, () -> world.disks.forEach(own -> disk.erase(own.durableBlocks())));
     }
 
     Runnable drain(ReplicaHost replica) {

@@ -45,7 +45,7 @@ final class Importer {
         unapplied = plan.unapplied();
         for (BlockInfo block : plan.discard()) {
             disk.files.remove(block);
-            world.promises.discarded(host.name, disk, block);
+            world.promises.discarded(host.name, disk, block, chain);
         }
         host.session.holdingsChanged(plan.holdings(), host.clock());
         if (plan.logGap()) {

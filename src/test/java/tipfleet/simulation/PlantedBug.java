@@ -72,6 +72,8 @@ enum PlantedBug {
                     "unapplied = plan.unapplied();"
                             + "chain.tipBranch().stream().map(entry -> entry.block()).filter(disk.files::contains).forEach(disk.base::add);")),
     DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN(replica("ImportPlan", "chain.version() == 0 ||", "")),
+    DISCARDING_ABANDONED_TIPS(
+            replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()")),
     REFUSING_EVERYTHING(replica(
             "ReplicaSession",
             "holdsTip() ? null : Refusal.CATCHING_UP",
@@ -109,7 +111,7 @@ enum PlantedBug {
                     SILENCE_LOGGED_ONLY_WHEN_A_LONG_LEASE_ENDS,
                     NEW_LEADER_RESTARTS_THE_LONG_GRACE,
                     REFUSING_EVERYTHING -> "P4";
-            case HOLDING_BEFORE_FSYNC, DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN -> "P5";
+            case HOLDING_BEFORE_FSYNC, DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN, DISCARDING_ABANDONED_TIPS -> "P5";
             default -> "P2";
         };
     }

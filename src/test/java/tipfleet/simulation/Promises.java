@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
 import tipfleet.chain.Tip;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.Timing;
@@ -107,22 +108,28 @@ final class Promises {
         }
     }
 
-    /** A replica that has not heard that the block was served may drop a spare copy, but not one that was needed. */
-    void discarded(String replica, Disk disk, BlockInfo block) {
+    /** Only a replica that has not heard that the block was served may drop it, and then only a spare copy. */
+    void discarded(String replica, Disk disk, BlockInfo block, Chain heard) {
         copies.getOrDefault(block, new HashSet<>()).remove(new Copy(replica, disk));
-        require(
-                !served.contains(block) || isDurable(block),
-                "P5 kept",
-                "%s discarded %s, which was served",
-                replica,
-                block);
+        if (served.contains(block)) {
+            long firstEpoch = uses.values().stream()
+                    .filter(use -> world.ledger.descends(use.tip.block(), block))
+                    .mapToLong(use -> use.tip.epoch())
+                    .min()
+                    .orElseThrow();
+            require(
+                    heard.epoch() < firstEpoch,
+                    "P5 kept",
+                    "%s discarded %s, knowing that it was served",
+                    replica,
+                    block);
+            require(isDurable(block) && isKept(block), "P5 kept", "%s discarded a needed copy of %s", replica, block);
+        }
     }
 
     void nothingServedIsLost() {
         for (BlockInfo block : served) {
-            boolean kept = Stream.concat(world.disks.stream(), world.twinDisks.stream())
-                    .anyMatch(disk -> disk.hasDurably(block));
-            require(kept, "P5 kept", "%s is lost", block);
+            require(isKept(block), "P5 kept", "%s is lost", block);
         }
     }
 
@@ -162,6 +169,10 @@ final class Promises {
         for (BlockInfo block = tip.block(); block != null && served.add(block); block = world.ledger.parent(block)) {
             require(isDurable(block), "P5 durable", "%s has too few synced copies", block);
         }
+    }
+
+    private boolean isKept(BlockInfo block) {
+        return Stream.concat(world.disks.stream(), world.twinDisks.stream()).anyMatch(disk -> disk.hasDurably(block));
     }
 
     private boolean isDurable(BlockInfo block) {

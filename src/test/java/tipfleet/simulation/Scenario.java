@@ -6,8 +6,10 @@ import static tipfleet.simulation.Violation.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import tipfleet.chain.BlockInfo;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
@@ -106,10 +108,12 @@ final class Scenario {
         scheduler.runFor(2 * SECOND);
         while (!world.tipIsHead()) {
             long epoch = world.raft.chain().epoch();
-            // The tip may wait for longer while a wiped replica rebuilds the second copy.
+            // A rebuild counts as progress only while P4 lets the tip wait for it.
             long merged = mergedEntries();
             boolean moved = scheduler.runUntil(
-                    () -> world.tipIsHead() || world.raft.chain().epoch() > epoch || mergedEntries() > merged,
+                    () -> world.tipIsHead()
+                            || world.raft.chain().epoch() > epoch
+                            || (mergedEntries() > merged && tipMayWait()),
                     5 * SECOND);
             require(moved, "P4 progress", "the tip is stuck at epoch %d", epoch);
         }
@@ -173,6 +177,20 @@ final class Scenario {
                     longest);
         }
         return took;
+    }
+
+    /** Whether the next block has too few durable copies, or most replicas lack it. */
+    private boolean tipMayWait() {
+        return world.raft.chain().successors().stream().limit(1).anyMatch(next -> {
+            long holders = world.disks.stream()
+                    .filter(disk -> holds(disk, next.block()))
+                    .count();
+            return holders < world.setup.policy().minCopies() || 2 * holders < world.setup.replicas();
+        });
+    }
+
+    private boolean holds(Disk disk, BlockInfo block) {
+        return Stream.iterate(block, Objects::nonNull, world.ledger::parent).allMatch(disk::hasDurably);
     }
 
     private long mergedEntries() {

@@ -30,7 +30,7 @@ final class World {
     /** Blocks whose bytes the feed has lost. */
     final List<BlockInfo> lostByFeed = new ArrayList<>();
 
-    /** The disks of second processes that were started with a replica's id. They stay readable when those end. */
+    /** The disks of second processes that were started with a replica's id. What is left on them stays readable. */
     final List<Disk> twinDisks = new ArrayList<>();
 
     ImportTime importTime;
