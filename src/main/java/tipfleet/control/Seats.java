@@ -40,15 +40,22 @@ public record Seats(Map<String, Endpoint> endpoints) {
     }
 
     public static Endpoint requireNodeAddress(Endpoint node) {
-        try {
-            new URI("http", null, node.host(), node.port(), null, null, null).parseServerAuthority();
-        } catch (URISyntaxException e) {
-            throw new IllegalArgumentException(node.host() + " is no host name or address", e);
+        if (!fitsInUrl(node)) {
+            throw new IllegalArgumentException(node.host() + " is no host name or address");
         }
         if (node.port() < 1 || node.port() > 65_536 - Ports.PER_NODE) {
             throw new IllegalArgumentException("a node's port is from 1 to " + (65_536 - Ports.PER_NODE));
         }
         return node;
+    }
+
+    private static boolean fitsInUrl(Endpoint node) {
+        try {
+            URI url = new URI("http://" + node).parseServerAuthority();
+            return node.toString().equals(url.getHost() + ":" + url.getPort());
+        } catch (URISyntaxException e) {
+            return false;
+        }
     }
 
     @Override

@@ -48,6 +48,7 @@ final class CoordinatorHost {
     private final RaftMember member;
     private final SourcePlanner planner;
     private final Traffic traffic;
+    private final Audience audience;
     private final Map<Command.Drain, CompletableFuture<Outcome>> drains = new HashMap<>();
     private @Nullable Integer leadingTerm;
     private @Nullable Future<?> timer;
@@ -62,7 +63,13 @@ final class CoordinatorHost {
         this.traffic = traffic;
         this.coordinator = new Coordinator(policy, new LogEffects());
         this.planner = new SourcePlanner(coordinator, thread, planning);
-        this.member = new RaftMember(group, raft, new Replication(this));
+        this.audience = new Audience(traffic.replicasHeardAt::size, traffic::replicasHeardSince);
+        this.member = new RaftMember(group, raft, new Replication(this, audience));
+    }
+
+    void start() {
+        member.start();
+        thread.execute(this::lookAtAudience);
     }
 
     RaftMember member() {
@@ -161,6 +168,11 @@ final class CoordinatorHost {
 
     private static ApiException notLeading() {
         return new ApiException(503, "no_leader", "the coordinator has no leader just now");
+    }
+
+    private void lookAtAudience() {
+        audience.look(leadingTerm != null, thread.nanos());
+        thread.schedule(this::lookAtAudience, Audience.LOOK_INTERVAL);
     }
 
     private void tick() {

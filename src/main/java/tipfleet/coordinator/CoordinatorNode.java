@@ -96,7 +96,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
         resources.add(network.listen(fleetLoops, Ports.internal(settings.port()), links.offers()));
         peers.start(member, settings.port(), resources);
-        member.start();
+        host.start();
         admin.start();
         // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
         Thread.ofPlatform().daemon().name("rehearsal").start(Rehearsal::run);

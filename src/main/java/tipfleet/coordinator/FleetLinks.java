@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tipfleet.control.AddressBook;
@@ -14,6 +15,7 @@ import tipfleet.control.Move;
 import tipfleet.net.Link;
 import tipfleet.net.LinkHandler;
 import tipfleet.net.Service;
+import tipfleet.node.MonotonicClock;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.message.FromFeed;
@@ -53,6 +55,7 @@ final class FleetLinks {
 
         final class Connection implements Outbox<M> {
             final AtomicReference<@Nullable U> unread = new AtomicReference<>();
+            final AtomicLong heardAt = new AtomicLong(MonotonicClock.nanos());
             private final Link<D> link;
 
             Connection(Link<D> link) {
@@ -109,6 +112,7 @@ final class FleetLinks {
 
         @Override
         void onOpened(Connection connection) {
+            traffic.replicasHeardAt.add(connection.heardAt);
             host.post(now -> coordinator.replicaLinkOpened(connection, now));
         }
 
@@ -119,6 +123,7 @@ final class FleetLinks {
          */
         @Override
         void onReceived(Connection connection, ToCoordinator renewal) {
+            connection.heardAt.setRelease(MonotonicClock.nanos());
             if (connection.unread.getAndSet(renewal) == null) {
                 host.post(now -> coordinator.fromReplica(
                         connection, Objects.requireNonNull(connection.unread.getAndSet(null)), now));
@@ -127,6 +132,7 @@ final class FleetLinks {
 
         @Override
         void onClosed(Connection connection) {
+            traffic.replicasHeardAt.remove(connection.heardAt);
             host.post(now -> coordinator.replicaLinkClosed(connection));
         }
     }

@@ -17,9 +17,11 @@ final class Replication implements LogListener {
     private static final Codec<ReplicatedState.Snapshot> SNAPSHOTS = new Codec<>(ReplicatedState.Snapshot.class);
 
     private final CoordinatorHost host;
+    private final Audience audience;
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
 
-    Replication(CoordinatorHost host) {
+    Replication(CoordinatorHost host, Audience audience) {
+        this.audience = audience;
         this.host = host;
     }
 
@@ -63,6 +65,11 @@ final class Replication implements LogListener {
     @Override
     public void confirmed(int term, long round) {
         host.confirmed(term, round);
+    }
+
+    @Override
+    public int audience() {
+        return audience.size();
     }
 
     @Override

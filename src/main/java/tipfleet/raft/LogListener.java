@@ -25,6 +25,9 @@ public interface LogListener {
     /** Called on any thread: no later term had a leader when this round, or any lower one, was begun. */
     void confirmed(int term, long round);
 
+    /** Called on any thread: how many clients this member could serve as leader. Leadership goes to where they are. */
+    int audience();
+
     /** The member cannot go on, usually because its disk failed. It sends nothing that depends on the failed write. */
     void failed(Throwable cause);
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import tipfleet.raft.MemberStatus.Role;
 
 /** What the peers last said of themselves. Safe for any thread. */
@@ -36,12 +37,12 @@ final class PeerWatch {
         return recent;
     }
 
-    /** The follower with the quickest disk, among those that have entries of this term and sync within the limit. */
-    Optional<String> heir(int term, long syncLimitNanos, long nowNanos) {
+    /** The suitable follower with the quickest disk, among those that have entries of this term. */
+    Optional<String> heir(int term, Predicate<MemberStatus> suitable, long nowNanos) {
         return recent(nowNanos).entrySet().stream()
                 .filter(peer -> peer.getValue().role() == Role.FOLLOWER
                         && peer.getValue().end().term() == term
-                        && peer.getValue().slowestSyncNanos() <= syncLimitNanos)
+                        && suitable.test(peer.getValue()))
                 .min(Comparator.comparingLong(peer -> peer.getValue().slowestSyncNanos()))
                 .map(Map.Entry::getKey);
     }

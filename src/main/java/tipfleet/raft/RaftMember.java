@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ledger.Bytes;
 import tipfleet.raft.LogImage.Position;
@@ -33,7 +34,6 @@ import tipfleet.raft.PeerMessage.Report;
  */
 public final class RaftMember {
     private static final long PULSE_NANOS = MILLISECONDS.toNanos(50);
-    private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(100);
     /** Messages beyond this many, waiting for a stuck disk, are dropped. */
     private static final int INBOX_LIMIT = 256;
     /** Matches no request, so it leaves MicroRaft's flow control alone. */
@@ -61,6 +61,7 @@ public final class RaftMember {
     private final Postbox postbox;
     private final QuorumRounds rounds;
     private final PeerWatch peers = new PeerWatch();
+    private final Succession succession = new Succession();
     private final Semaphore inbox = new Semaphore(INBOX_LIMIT);
     private final Map<String, Long> helpedStarts = new HashMap<>();
     private @Nullable Recovery recovery;
@@ -116,7 +117,7 @@ public final class RaftMember {
 
     /** Asks a follower to take over. Returns false if this member does not lead, or no follower could. */
     public boolean handOver() {
-        return handOverTo(Long.MAX_VALUE);
+        return handOverTo(peer -> Succession.reachesEnough(peer, status)) || handOverTo(peer -> true);
     }
 
     /** Lets a recovery that is under way go on without the seat's log, at the risk of losing what only it held. */
@@ -228,19 +229,18 @@ public final class RaftMember {
         }
         status = describe();
         postbox.broadcast(new Hello(status));
-        if (status.syncNanos() > SLOW_SYNC_NANOS) {
-            handOverTo(status.syncNanos() / 5);
-        }
+        handOverTo(succession.betterThan(
+                status, peers.recent(host.pulseThread().nanos()).values()));
         host.logThread().schedule(this::tick, PeerWatch.HELLO_NANOS);
     }
 
-    private boolean handOverTo(long syncLimitNanos) {
+    private boolean handOverTo(Predicate<MemberStatus> suitable) {
         Consensus running = consensus;
         if (running == null || !running.leads(running.term())) {
             return false;
         }
         Optional<String> heir =
-                peers.heir(running.term(), syncLimitNanos, host.pulseThread().nanos());
+                peers.heir(running.term(), suitable, host.pulseThread().nanos());
         heir.ifPresent(peer -> host.logThread().execute(() -> running.handOver(peer)));
         return heir.isPresent();
     }
@@ -249,7 +249,8 @@ public final class RaftMember {
         Consensus running = consensus;
         Role starting = log.isIntact() ? Role.RECOVERING : Role.BLANK;
         Role role = running == null ? starting : running.leads(log.term()) ? Role.LEADER : Role.FOLLOWER;
-        return new MemberStatus(role, log.term(), log.end(), log.syncNanos(), log.slowestSyncNanos());
+        return new MemberStatus(
+                role, log.term(), log.end(), log.syncNanos(), log.slowestSyncNanos(), listener.audience());
     }
 
     private void heard(String peer, Report report) {

@@ -60,6 +60,13 @@ class CoordinatorFaultsIT {
     }
 
     @Test
+    void aLeaderThatKeepsItsQuorumButLosesTheReplicasGivesWay() throws Exception {
+        int term = fleet.cutReplicasOffFromLeader();
+        fleet.advance();
+        assertThat(fleet.admin.fleet().coordinators()).anyMatch(node -> node.term() > term);
+    }
+
+    @Test
     void readsStopWithoutAQuorumAndResumeWithIt() throws Exception {
         LocalNode alone = fleet.leader();
         List<LocalNode> followers = fleet.followers();

@@ -17,7 +17,9 @@ public final class FailoverBenchmark {
     private enum Signal {
         KILL,
         STOP,
-        TERM
+        TERM,
+        /** No signal: the replicas and the leader stop hearing each other. */
+        CUT
     }
 
     private FailoverBenchmark() {}
@@ -27,11 +29,15 @@ public final class FailoverBenchmark {
             fleet.addReplicas(20);
             fleet.advance();
             for (Signal signal : Signal.values()) {
-                long[] millis = new long[Integer.parseInt(args[1])];
+                long[] millis = new long[signal == Signal.CUT ? 3 : Integer.parseInt(args[1])];
                 int noticed = 0;
                 for (int trial = 0; trial < millis.length; trial++) {
                     fleet.awaitAllVoting();
                     fleet.advance();
+                    if (signal == Signal.CUT) {
+                        // A node doubts itself only once in 30 s.
+                        Thread.sleep(Duration.ofSeconds(27));
+                    }
                     Thread.sleep(
                             Duration.ofMillis(3000 + ThreadLocalRandom.current().nextInt(300)));
                     fleet.gaps.reset();
@@ -39,7 +45,7 @@ public final class FailoverBenchmark {
                     noticed += fleet.gaps.getIntervalHistogram().getTotalCount() > 0 ? 1 : 0;
                 }
                 Arrays.sort(millis);
-                System.out.printf("SIG%s: %s ms; a lease ran out in %d%n", signal, Arrays.toString(millis), noticed);
+                System.out.printf("%s: %s ms; a lease ran out in %d%n", signal, Arrays.toString(millis), noticed);
             }
         }
     }
@@ -51,13 +57,14 @@ public final class FailoverBenchmark {
             case KILL -> leader.kill();
             case STOP -> leader.pause();
             case TERM -> leader.stop();
+            case CUT -> fleet.cutReplicasOffFromLeader();
         }
         until("another leads", () -> fleet.announcedNanos - start > 0);
         long millis = (fleet.announcedNanos - start) / 1_000_000;
         Thread.sleep(Duration.ofMillis(1200));
         if (signal == Signal.STOP) {
             leader.resume();
-        } else {
+        } else if (signal != Signal.CUT) {
             leader.start();
         }
         return millis;

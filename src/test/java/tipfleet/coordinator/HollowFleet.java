@@ -125,6 +125,16 @@ final class HollowFleet implements AutoCloseable {
                                 node.role().equals("leader") || node.role().equals("follower")));
     }
 
+    /** Returns the term of that leader. */
+    int cutReplicasOffFromLeader() throws Exception {
+        int term = admin.fleet().coordinators().stream()
+                .mapToInt(FleetView.Member::term)
+                .max()
+                .orElseThrow();
+        replicas.forEach(replica -> replica.cutOffFromTerm = term);
+        return term;
+    }
+
     void addReplicas(int count) {
         for (int added = 0; added < count; added++) {
             addReplica("replica-" + replicas.size());

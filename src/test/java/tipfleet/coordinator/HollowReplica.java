@@ -12,9 +12,12 @@ import tipfleet.control.CoordinatorLinks;
 import tipfleet.control.Seats;
 import tipfleet.net.Network;
 import tipfleet.node.MonotonicClock;
+import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.ReadPermit;
 import tipfleet.protocol.replica.ReplicaSession;
@@ -29,6 +32,8 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     volatile boolean silent;
 
     volatile boolean stuck;
+    /** Nothing passes between it and the leader of this term. */
+    volatile long cutOffFromTerm;
 
     private final EventLoop loop;
     private final ReplicaSession session;
@@ -45,8 +50,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
         this.gaps = gaps;
         this.session = new ReplicaSession(
                 Pretence.peer(id), ThreadLocalRandom.current().nextLong(), ReadMode.LEASE, 0, this);
-        this.links = CoordinatorLinks.ofReplica(
-                network, loop, seats, (link, message) -> handle(now -> session.receive(link, message, now)));
+        this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
         loop.execute(() -> chainChanged(Chain.EMPTY));
     }
 
@@ -104,6 +108,18 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     public void close() {
         silent = true;
         links.close();
+    }
+
+    private void receive(Outbox<ToCoordinator> link, ToReplica message) {
+        long term = message.term();
+        if (term != cutOffFromTerm) {
+            Outbox<ToCoordinator> uplink = renewal -> {
+                if (term != cutOffFromTerm) {
+                    link.send(renewal);
+                }
+            };
+            handle(now -> session.receive(uplink, message, now));
+        }
     }
 
     private void handle(LongConsumer event) {

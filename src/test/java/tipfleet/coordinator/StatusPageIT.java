@@ -87,7 +87,7 @@ class StatusPageIT {
                         "--no-proxy-server",
                         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
                         "--user-data-dir=" + scratch.resolve("profile"),
-                        "--window-size=1200,900",
+                        "--window-size=1280,960",
                         "--virtual-time-budget=1500",
                         "--screenshot=" + (picture != null ? picture : scratch.resolve("page.png")),
                         "--dump-dom",

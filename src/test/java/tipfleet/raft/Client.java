@@ -15,6 +15,7 @@ final class Client implements LogListener {
     private final Consumer<Runnable> whenThreadGetsThere;
     private final Queue<Long> proposed = new ArrayDeque<>();
     private final NavigableMap<Long, Integer> appliedAnywhereAtRound = new TreeMap<>();
+    int audience = 10;
     private int applied;
     private int leadingTerm;
     private long round;
@@ -88,6 +89,11 @@ final class Client implements LogListener {
             history.roundsConfirmed += answered.size();
             answered.clear();
         }
+    }
+
+    @Override
+    public int audience() {
+        return audience;
     }
 
     @Override

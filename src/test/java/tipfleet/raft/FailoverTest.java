@@ -66,6 +66,29 @@ class FailoverTest {
     }
 
     @Test
+    void leadershipGoesToAMemberThatTheClientsCanReach() {
+        SimulatedCluster cluster = SimulatedCluster.started(5, 1);
+        SimulatedMachine reachable = cluster.followers().getLast();
+        cluster.machines.forEach(machine -> machine.client().audience = machine.equals(reachable) ? 10 : 2);
+        cluster.await("it leads", 700, () -> reachable.client().leads());
+
+        reachable.syncNanos = millis(300);
+        cluster.run(10_000);
+        assertThat(cluster.history.termsLed).hasSize(2);
+    }
+
+    @Test
+    void clientsThatDieMoveNoLeadership() {
+        for (int delay = 0; delay < 200; delay += 10) {
+            SimulatedCluster cluster = SimulatedCluster.started(3, delay);
+            cluster.run(delay);
+            cluster.machines.forEach(machine -> machine.client().audience = 0);
+            cluster.run(2000);
+            assertThat(cluster.history.termsLed).hasSize(1);
+        }
+    }
+
+    @Test
     void aSlowSharedDiskCausesNoElection() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
         cluster.machines.forEach(machine -> machine.syncNanos = millis(500));
