@@ -3,13 +3,18 @@ package tipfleet.chaos;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.fleet.LocalNode;
+import tipfleet.ledger.BlockHeader;
 import tipfleet.record.FaultKind;
 import tipfleet.record.FaultLogWriter;
+import tipfleet.synthetic.Destination;
+import tipfleet.synthetic.FeedDestination;
 import tipfleet.synthetic.Publisher;
+import tipfleet.synthetic.SyntheticName;
 
 /** Plays a schedule's episodes one after another, letting the fleet recover between them. */
 final class Director {
@@ -18,6 +23,7 @@ final class Director {
     /** A little more than the checker allows a rebuild, so that a node that never returns is seen not to. */
     private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(125);
 
+    private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration CALM = Duration.ofSeconds(2);
 
     private record Cue(Step step, SplittableRandom random) {}
@@ -56,9 +62,35 @@ final class Director {
                     return unready;
                 }
             }
+            awaitCatchUp();
             Thread.sleep(CALM);
         }
         return List.of();
+    }
+
+    /** Waits for the tip to reach the ledger's present head. If it never does, the record shows it standing still. */
+    private void awaitCatchUp() throws InterruptedException {
+        var feed = new FeedDestination(testbed.api(), testbed.fleet().feed().url());
+        long deadline = System.nanoTime() + RECOVERY_PATIENCE.toNanos();
+        int wanted = Integer.MAX_VALUE;
+        while (System.nanoTime() - deadline < 0) {
+            try {
+                Destination.Progress progress = feed.progress();
+                wanted = Math.min(wanted, sequence(progress.head()));
+                if (sequence(progress.tip()) >= wanted) {
+                    return;
+                }
+            } catch (IOException e) {
+                LOG.debug("the feed cannot say where the tip is", e);
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    private static int sequence(Optional<BlockHeader> block) {
+        return block.flatMap(header -> SyntheticName.of(header.hash()))
+                .map(SyntheticName::sequence)
+                .orElse(-1);
     }
 
     private List<LocalNode> play(Episode episode, SplittableRandom random) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package tipfleet.chaos;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -78,17 +79,22 @@ final class Supervisor {
         }
     }
 
+    private static boolean disownsFolder(LocalNode node) throws IOException {
+        return node.exitStatus() == EXIT_SETUP
+                && Files.readAllLines(node.log()).getLast().matches("tipfleet: the data folder .* is of another .*");
+    }
+
     private synchronized boolean gaveUp() {
         return crashes >= MAX_CRASHES;
     }
 
     private synchronized void restartCrashed() throws IOException, InterruptedException {
         for (LocalNode node : testbed.fleet().nodes()) {
-            if (!node.isAlive() && !faulty.contains(node) && !gaveUp()) {
+            if (!node.isAlive() && !faulty.contains(node) && !gaveUp() && !testbed.isClosed()) {
                 crashes++;
                 LOG.warn("{} ended by itself with status {}; see {}", node, node.exitStatus(), node.log());
                 // A node that cannot tell whose folder it has must ask its operator, who would empty it.
-                boolean askedForHelp = damaged.remove(node) && node.exitStatus() == EXIT_SETUP;
+                boolean askedForHelp = damaged.remove(node) && disownsFolder(node);
                 log.began(askedForHelp ? FaultKind.WIPE : FaultKind.CRASH, List.of(node.id()));
                 if (askedForHelp) {
                     DiskContents.wipe(node.data());

@@ -55,6 +55,10 @@ final class Testbed implements AutoCloseable {
         });
     }
 
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
     LocalFleet fleet() {
         return fleet;
     }

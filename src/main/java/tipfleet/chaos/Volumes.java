@@ -69,10 +69,10 @@ final class Volumes {
         // A tmpfs cannot shrink below what it holds, so leave room for what is written meanwhile.
         var store = Files.getFileStore(data);
         long used = store.getTotalSpace() - store.getUnallocatedSpace();
-        sandbox.change("mount", "-o", "remount,size=" + (used + (1 << 20)), data);
+        resize(data, "size=" + (used + (1 << 20)));
         Tools.run("sh", "-c", "cat /dev/zero > \"$0\" || true", data.resolve(FILLER));
         return () -> {
-            sandbox.change("mount", "-o", "remount," + TMPFS_SIZE, data);
+            resize(data, TMPFS_SIZE);
             Files.deleteIfExists(data.resolve(FILLER));
         };
     }
@@ -89,6 +89,11 @@ final class Volumes {
     void restorePower(Path data) throws IOException, InterruptedException {
         sandbox.change("umount", data);
         mountImage(data);
+    }
+
+    /** The present options name an ordinary user by an id that means nothing in the namespace, so they are left out. */
+    private void resize(Path data, String size) throws IOException, InterruptedException {
+        sandbox.change("mount", "--options-mode", "ignore", "-o", "remount," + size, data);
     }
 
     private void mountImage(Path data) throws InterruptedException {

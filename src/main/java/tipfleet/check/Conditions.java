@@ -80,14 +80,21 @@ final class Conditions {
 
     /** When the promises let the tip wait: no quorum, too few durable copies, or most replicas without the block. */
     List<Period> tipMayWait() {
-        return when(moment -> {
-            long replicas = impaired(NodeRole.REPLICA, moment, _ -> true);
-            return quorumInDoubt(moment)
-                    || impaired(NodeRole.FEED, moment, _ -> true) > 0
-                    || faulty(NodeRole.LEDGER, moment)
-                    || replicas * 2 > log.replicas()
-                    || log.replicas() - replicas < Math.min(DURABLE_COPIES, log.replicas());
-        });
+        return when(moment -> fleetCannotAdvance(moment)
+                || impaired(NodeRole.FEED, moment, _ -> true) > 0
+                || faulty(NodeRole.LEDGER, moment));
+    }
+
+    /** The same for a block that has already spread, and so needs neither the feed nor the ledger. */
+    List<Period> spreadBlockMayWait() {
+        return when(this::fleetCannotAdvance);
+    }
+
+    private boolean fleetCannotAdvance(long moment) {
+        long replicas = impaired(NodeRole.REPLICA, moment, _ -> true);
+        return quorumInDoubt(moment)
+                || replicas * 2 > log.replicas()
+                || log.replicas() - replicas < Math.min(DURABLE_COPIES, log.replicas());
     }
 
     /** When the fleet may be unable to answer. Neither the feed nor a shared stall of imports is a reason. */

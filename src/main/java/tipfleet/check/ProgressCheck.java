@@ -21,6 +21,7 @@ final class ProgressCheck {
     private final Run run;
     private final List<Published> blocks;
     private final List<Period> mayWait;
+    private final List<Period> spreadBlockMayWait;
     private final long usualPosting;
     private final long usualLag;
     private final Violations violations = new Violations();
@@ -29,6 +30,7 @@ final class ProgressCheck {
     private ProgressCheck(Run run, Conditions conditions) {
         this.run = run;
         mayWait = conditions.tipMayWait();
+        spreadBlockMayWait = conditions.spreadBlockMayWait();
         blocks = run.ledger().blocks().stream()
                 .filter(block -> block.offered() < run.watched().end())
                 .toList();
@@ -36,9 +38,11 @@ final class ProgressCheck {
         usualLag = median(block -> Math.max(0, run.reached(block) - block.accepted()));
     }
 
+    /** Over the blocks that nothing was allowed to hold up. */
     private long median(ToLongFunction<Published> measure) {
         long[] values = blocks.stream()
                 .filter(block -> run.watched().contains(block.accepted()) && run.reached(block) != Fault.NEVER)
+                .filter(block -> !new Period(block.offered(), run.reached(block)).overlapsAny(mayWait))
                 .mapToLong(measure)
                 .sorted()
                 .toArray();
@@ -79,7 +83,8 @@ final class ProgressCheck {
         long lastMove = run.watched().start();
         for (Published block : blocks) {
             long reached = seenOrEnd(block);
-            Period hold = new Period(Math.max(lastMove, arrived(block)), reached).longestOutside(mayWait);
+            Period hold = new Period(Math.max(lastMove, arrived(block)), reached)
+                    .longestOutside(hasSpread(block, reached) ? spreadBlockMayWait : mayWait);
             longest = Math.max(longest, hold.length());
             if (hold.length() > Limits.CATCH_UP + run.clockSlack()) {
                 violations.add(
@@ -93,6 +98,15 @@ final class ProgressCheck {
         }
         findings.add("%,d blocks with a median lag of %s; the tip's longest wait with no excuse was %s"
                 .formatted(blocks.size(), Times.span(usualLag), Times.span(longest)));
+    }
+
+    /** Whether the block had time to reach the replicas, and stayed on the ledger's branch while it waited. */
+    private boolean hasSpread(Published block, long until) {
+        return !new Period(block.offered(), block.accepted() + Limits.IMPORT).overlapsAny(mayWait)
+                && block.accepted() < until
+                && blocks.subList(block.order(), blocks.size()).stream()
+                        .takeWhile(later -> later.offered() < until)
+                        .allMatch(later -> run.ledger().isOnChainOf(block.name(), later.name()));
     }
 
     /** Times one fault, and says whether the run allowed that. */

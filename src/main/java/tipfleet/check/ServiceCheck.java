@@ -67,11 +67,12 @@ final class ServiceCheck {
         return longest;
     }
 
-    /** A failure is excused if the fleet could not be asked for part of the request's life. Returns how many were. */
+    /** A failure is excused if an outage left the request no more than a lawful silence. Returns how many were. */
     private static long checkFailures(Run run, List<Period> mayFail, Violations violations) {
         long excused = 0;
         for (Slice slice : run.slices()) {
-            if (new Period(slice.lastFailedDue(), slice.period().end()).overlapsAny(mayFail)) {
+            Period life = new Period(slice.lastFailedDue(), slice.period().end());
+            if (life.overlapsAny(mayFail) && life.longestOutside(mayFail).length() <= Limits.SILENCE) {
                 excused += slice.failed();
             } else if (slice.failed() > 0) {
                 violations.add(

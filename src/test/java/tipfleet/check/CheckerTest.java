@@ -215,6 +215,36 @@ class CheckerTest {
     }
 
     @Test
+    void aDeadFeedExcusesOnlyBlocksThatHadNoTimeToSpread() throws IOException {
+        ImaginedRun.Fleet waiting = (_, s) -> rightAnswer(between(s, 20, 40) ? 20 : s);
+        ImaginedRun atOnce = new ImaginedRun(directory.resolve("at-once")).at(20, "kill feed-0");
+
+        assertKept(atOnce.at(39, "heal feed-0").check(waiting), P2);
+        assertBroken(run.at(24, "kill feed-0").at(39, "heal feed-0").check(waiting), "the tip stood still", P4);
+    }
+
+    @Test
+    void anOutageExcusesNoRequestThatFailsLongAfterIt() throws IOException {
+        String quorum = "coordinator-0 coordinator-1";
+        run.at(20, "pause " + quorum).at(21, "heal " + quorum).at(21, "ready " + quorum);
+        run.adjusting(a -> a.last()
+                ? a
+                : new Attempt(
+                        a.replica(),
+                        1,
+                        0,
+                        a.sentMicros() - 5 * SECOND,
+                        a.sentMicros(),
+                        a.receivedMicros(),
+                        true,
+                        a.reply(),
+                        a.verdict(),
+                        ""));
+
+        assertBroken(run.check((_, s) -> s == 25.5 ? REFUSED : rightAnswer(s)), "despite retries", SERVICE);
+    }
+
+    @Test
     void aFleetThatComesBackWithItsTipKeepsP5() throws IOException {
         assertKept(powerLossComingBackAt(19.99), P5);
     }
