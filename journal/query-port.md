@@ -53,3 +53,7 @@ So a refusal is a signal that moves a balancer away, not a way to absorb load. A
 a row have each taken over 50 ms, so that a pause or one cold read refuses nobody, and spends at most a tenth of its time
 on it. Everything else is answered late, and the connection limit bounds how late. The figures are in
 [docs/one-core.md](../docs/one-core.md).
+
+This misses the target. Against an open-loop client at 100,000/s the replica kept its lease and its imports, but only
+48% of its best rate reached the client in time, and most requests timed out there.
+Shedding that much has to happen in the balancer, with a small limit on connections to each replica.

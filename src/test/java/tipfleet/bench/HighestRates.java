@@ -18,6 +18,7 @@ import tipfleet.bench.Programs.Running;
 import tipfleet.fleet.FreePorts;
 import tipfleet.fleet.Installation;
 import tipfleet.net.Mappers;
+import tipfleet.node.Folders;
 
 /**
  * Each server's highest rate on the one core, with the ledger standing still. A shared host's speed drifts, so the
@@ -164,7 +165,7 @@ final class HighestRates {
                     2 * ROUNDS + 1,
                     List.of(new Rival("no tip check", () -> wrk.rate(url, tip, TURN_SECONDS))));
         }
-        Scratch.delete(copy);
+        Folders.delete(copy);
     }
 
     /** The first seconds after a restart, with none of the data in memory. */

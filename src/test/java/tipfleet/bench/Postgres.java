@@ -18,6 +18,7 @@ import tipfleet.ledger.Account;
 import tipfleet.ledger.Address;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.Transaction;
+import tipfleet.node.Folders;
 import tipfleet.synthetic.SyntheticBlock;
 
 /**
@@ -86,7 +87,7 @@ final class Postgres implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        Scratch.delete(folder);
+        Folders.delete(folder);
     }
 
     private void load(PrintWriter sql) {

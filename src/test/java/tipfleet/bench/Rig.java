@@ -25,17 +25,18 @@ record Rig(Path folder, String core, Wrk wrk, LocalNode replica) {
                 / 1024;
     }
 
-    /** The processor time that the query thread has had. */
+    /** The processor time that the query threads have had. */
     double querySeconds() throws IOException {
+        double seconds = 0;
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + replica.pid() + "/task"))) {
             for (Path thread : threads.toList()) {
                 if (Files.exists(thread)
                         && Files.readString(thread.resolve("comm")).startsWith("query-")) {
-                    return Programs.figure(Files.readString(thread.resolve("schedstat")), "([0-9]+)") / 1e9;
+                    seconds += Programs.figure(Files.readString(thread.resolve("schedstat")), "([0-9]+)") / 1e9;
                 }
             }
         }
-        throw new IOException("the replica has no query thread");
+        return seconds;
     }
 
     static String get(URI server, String path) throws IOException {

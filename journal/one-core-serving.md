@@ -1,0 +1,90 @@
+# Serving on one core
+
+**Problem.** One core must answer twice what PostgreSQL does, and keep its waits short while it imports. The first
+version (tag `baseline`) answered 18,000 requests/s of the standard mix and 6,500 history pages/s, beside nginx at 70,000
+to 100,000.
+
+Every figure here is from a 32-core virtual machine that other builds kept at a load of 15 to 60. The same program varied
+by a factor of two between minutes. Differences under about 20% are noise. Unless it says otherwise, a figure is wrk with
+64 connections against the real store (36 blocks of 25 MB), with a gate that checks nothing and no imports.
+[docs/one-core.md](../docs/one-core.md) has the present figures of a real replica.
+
+## Where the time went
+
+| Share of the core, standard mix (perf) | `baseline`, 54 µs a request | After, 28 µs |
+| --- | --- | --- |
+| `send`, which on loopback includes delivery to the client | 29% | 39% |
+| The store | 36%, of which `pread` 15% | 33% |
+| JSON | 13% | about 2% |
+| HTTP parsing and routing | 6% | 7% |
+
+I expected Netty's HTTP parser to need replacing. It is 4% of the core, so it stays, and `/v1/tip` runs at 0.96 of nginx.
+Response heads were encoded once a tip from the start. I did not compare transports: the kernel's TCP work dominates, and
+earlier trials had epoll and io_uring level.
+
+| Step, in one run | History pages/s, Zipf | Balances/s, Zipf |
+| --- | --- | --- |
+| Jackson's generator, hex through strings (`baseline`) | 8,700 | 53,000 |
+| `JsonOut`: hex eight digits at a time into a reused buffer | 10,800 | 54,000 |
+| And a cache of each tip's repeated answers | 15,800 | 50,000 |
+
+The cache does nothing for balances, so only history pages use it. It is off the heap, and takes a page only at its second
+miss. Mapping the newest block files, in the store, then removed most of the `pread` share. Writing JSON straight from
+the file's bytes was planned and dropped: decoding a transaction was 3% of a history page.
+
+## The compiler was the largest cost
+
+The first run of a real replica on one core managed 6,700 requests/s. Its C2 thread had used 16 s of the core, more than
+the query thread. Thousands of requests/s in successive 2 s after a cold start:
+
+| Options | Rates | C2's time |
+| --- | --- | --- |
+| Defaults | 1.6, 4.0, 6.0, 8.5, 11, 26, 31, 40 | 5.9 s |
+| Less inlining (depth 6, size 120) | 2.4, 5.0, 13, 25, 24, 34, 26, 26 | 3.1 s |
+| C1 alone | 5.4, 15, 12, 12 | none |
+| C2 alone | 0.9, 1.9, 3.2, 9.3, 21, 20, 22, 26 | 4.2 s |
+| Depth 9, size 150, after a warm-up of 2 s | 2.7, 4.8, 10, 19 | 3.8 s |
+| The same with lower thresholds, after 7 s (**chosen**) | 13, 22, 30, 34 | 5.0 s |
+| The same with speculation off, to avoid deoptimising | 6.0, 12, 26, 36 | 6.0 s |
+
+Once compiled, less inlining was within noise of the default (1.10 on the mix, 0.98 to 1.34). So were compact headers,
+huge pages, Netty's pooled allocator and letting it use `Unsafe`. Compact headers and huge pages stay, since they cost
+nothing; I cannot show that they help.
+
+The warm-up runs at nice 5 so that the compiler gets the core. My first version also waited for those threads. On a busy
+machine they starved, one replica took 54 s to serve, and another exited when the warm-up's own socket timed out. It now
+waits for the budget at most, and a failure is only logged.
+
+## The collector
+
+The serial collector's young pauses were 1.3 to 2.0 ms at the median, with one of 50 to 100 ms: the first, which copies
+what start-up made. It falls in the warm-up. Anonymous memory is far below the target, so I tried no other collector.
+
+## Waits while importing
+
+This is the miss. The rates are met, but p99 at 20,000 requests/s is not. Sampling the scheduler's counters every 200 ms
+showed two causes.
+
+- **Bursts.** Receiving and adding a block takes 25 to 40% of the core for about 300 ms, and a merge 21% for 4 s. At
+  20,000/s queries need about 65%, so the core is full at those times. Lowering those threads' priorities from outside
+  gave p99 of 89 and 449 ms against 203 ms before: nothing can be read from that, so they were left.
+- **Backlog makes requests dearer.** An open-loop client opens a connection for each waiting request. With 2,000
+  connections each one's state is cold in the processor's caches, a request costs about 45 µs and not 30, and the backlog
+  drains slowly. The profile is then flat, with no symbol over 8%.
+
+The query thread asks the scheduler for a 0.5 ms slice, so that it can interrupt an import's 2.8 ms one. That follows the
+kernel's documented rule. It went in together with the JVM options and leases, which took p99 at 450/s from 11 ms to 3 ms;
+I did not measure it alone.
+
+## Cold reads
+
+Reads run on the event loop, since handing each to a pool would cost more than most reads do. A read from disk then
+stops every connection of that loop, and cold history pages came out at a quarter of PostgreSQL's rate. The cheap remedy
+is several loops even on one core, so that reads overlap. One run each, with a real replica and 23 blocks:
+
+| Query loops | Cold history pages/s | The mix in the next 5 s | The mix, warm, while importing | p99 at 450/s; at 10,000/s |
+| --- | --- | --- | --- | --- |
+| 1 | 3,600 | 7,200/s | 28,600/s | 1.9 ms; 21 ms |
+| 4 | 14,400 | 24,900/s | 31,600/s | 2.1 ms; 143 ms, with a fork in that window |
+
+The four-loop run came second, so a cache below the virtual machine may have helped it.
