@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import tipfleet.fleet.LocalNode;
 import tipfleet.load.FollowedLedger;
+import tipfleet.node.Folders;
 import tipfleet.report.Count;
 import tipfleet.report.Report;
 import tipfleet.report.ReportText;
@@ -50,7 +51,7 @@ final class OneCorePhase {
         out.printf("Restarting %s on core %d alone%n", pinned, search.core());
         for (LocalNode spare : replicas.stream().skip(REPLICAS).toList()) {
             spare.stop();
-            Scratch.delete(spare.data());
+            Folders.delete(spare.data());
         }
         pinned.stop();
         pinned.start(process -> process.command(Cores.pinned(search.core(), process.command())));

@@ -3,8 +3,7 @@ package tipfleet.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
+import tipfleet.node.Folders;
 import tipfleet.node.SetupException;
 import tipfleet.node.Units;
 
@@ -24,15 +23,11 @@ record Scratch(Path directory) implements AutoCloseable {
     }
 
     static void delete(Path tree) throws IOException {
-        try (Stream<Path> paths = Files.walk(tree)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
+        Folders.delete(tree);
     }
 
     @Override
     public void close() throws IOException {
-        delete(directory);
+        Folders.delete(directory);
     }
 }
