@@ -52,13 +52,13 @@ public final class ReplicaUrls {
     public record Share(int index, int count) {
         public Share {
             if (index < 0 || index >= count) {
-                throw new IllegalArgumentException("K must be from 0 to N-1");
+                throw new IllegalArgumentException("in a share K/N, K must be from 0 to N-1");
             }
         }
 
         public static Share parse(String text) {
             if (!text.matches("[0-9]{1,6}/[0-9]{1,6}")) {
-                throw new IllegalArgumentException("expected K/N, such as 0/4");
+                throw new IllegalArgumentException("expected a share K/N, such as 0/4");
             }
             int slash = text.indexOf('/');
             return new Share(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
