@@ -22,10 +22,6 @@ record Scratch(Path directory) implements AutoCloseable {
         return new Scratch(Files.createTempDirectory(parent, "tipfleet-bench-"));
     }
 
-    static void delete(Path tree) throws IOException {
-        Folders.delete(tree);
-    }
-
     @Override
     public void close() throws IOException {
         Folders.delete(directory);
