@@ -32,9 +32,7 @@ final class Intake {
     Receipt.Status accept(EncodedBlock encoded) throws InterruptedException {
         BlockInfo block = encoded.info();
         if (isSettled(block, registrar.awaitChain())) {
-            // Replicas may all have lost its file. Those that are asking for it get it now.
-            storeAndOffer(encoded);
-            spool.release(block.digest(), false);
+            offerAgain(encoded);
             return Receipt.Status.TIP;
         }
         Verdict verdict = storeAndRegister(encoded);
@@ -64,12 +62,26 @@ final class Intake {
         return earlier.isPresent() && !hangsFromTree;
     }
 
+    /** Every replica may have lost a settled block's file. Those that are asking for it get it now. */
+    private void offerAgain(EncodedBlock encoded) {
+        store(encoded);
+        try {
+            offer(encoded);
+        } finally {
+            spool.release(encoded.info().digest(), false);
+        }
+    }
+
     private Verdict storeAndRegister(EncodedBlock encoded) throws InterruptedException {
         BlockInfo block = encoded.info();
-        // Replicas ask for the bytes the moment they hear of the block, so the offer comes first.
-        storeAndOffer(encoded);
+        boolean had = spool.has(block.digest());
+        store(encoded);
         boolean mayBeRegistered = true;
         try {
+            // Replicas ask for the bytes the moment they hear of the block, so the offer comes first.
+            if (!had) {
+                offer(encoded);
+            }
             Verdict verdict = registrar.register(block);
             mayBeRegistered = accepts(verdict);
             return verdict;
@@ -78,21 +90,19 @@ final class Intake {
         }
     }
 
-    /** If this returns, the caller must release the block's file in the spool. */
-    private void storeAndOffer(EncodedBlock encoded) {
-        BlockInfo block = encoded.info();
-        boolean had = spool.has(block.digest());
+    private void store(EncodedBlock encoded) {
         try {
             spool.put(encoded);
         } catch (IOException e) {
-            throw diskFailure(block, e);
+            throw diskFailure(encoded.info(), e);
         }
+    }
+
+    private void offer(EncodedBlock encoded) {
+        BlockInfo block = encoded.info();
         try {
-            if (!had) {
-                relay.seed(block, encoded.chunks(), spool.path(block.digest()));
-            }
+            relay.seed(block, encoded.chunks(), spool.path(block.digest()));
         } catch (IOException e) {
-            spool.release(block.digest(), false);
             throw diskFailure(block, e);
         }
     }

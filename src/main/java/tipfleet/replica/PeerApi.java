@@ -15,6 +15,7 @@ import tipfleet.net.ApiException;
 import tipfleet.net.ApiServer;
 import tipfleet.node.Units;
 import tipfleet.store.BlockStore;
+import tipfleet.store.DamagedDataException;
 
 /** The routes on a replica's internal port. */
 final class PeerApi {
@@ -47,8 +48,14 @@ final class PeerApi {
         return List.of(api.get(api.uri(peer.api(), "/v1/settled?from=" + from), Settled[].class, timeout));
     }
 
+    /** The feed takes no block without this answer, so a lost file, whose record is still here, does not withhold it. */
     private static void describe(ApiCall call, BlockStore store, boolean caughtUp) throws IOException {
-        BlockInfo block = store.info(call.segment(2, Hash::parse));
+        BlockInfo block;
+        try {
+            block = store.describe(call.segment(2, Hash::parse));
+        } catch (DamagedDataException e) {
+            throw new ApiException(503, "damaged_data", "this replica cannot say: " + e.getMessage());
+        }
         if (block == null) {
             throw caughtUp
                     ? new ApiException(404, "not_found", "this replica has no such block")

@@ -62,10 +62,10 @@ final class ProgressReport {
         return line;
     }
 
-    /** Whether the store has every block of the final chain, so that a miss means that there is no such block. */
+    /** Whether the store knows every block of the final chain, so that a miss means that there is no such block. */
     boolean hasAllHistory() {
         Importer.Progress progress = latest;
-        return progress.holdings() != null && progress.chain().root() != null && progress.damagedBlocks() == 0;
+        return progress.holdings() != null && progress.chain().root() != null;
     }
 
     private double height() {
