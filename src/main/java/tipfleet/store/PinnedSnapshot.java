@@ -1,7 +1,5 @@
 package tipfleet.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +50,6 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     @Override
-    public List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit) {
-        List<StoredTransaction> page = new ArrayList<>();
-        transactions(block, firstIndex, limit, page::add);
-        return page;
-    }
-
-    @Override
     public void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
         layers().transactions(block, firstIndex, limit, wantsMore);
     }
@@ -75,15 +66,6 @@ final class PinnedSnapshot implements Snapshot {
                     "height " + height + " is below " + keepHeight + ", which the pin keeps");
         }
         return layers().account(address, height);
-    }
-
-    @Override
-    public List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
-        List<StoredTransaction> page = new ArrayList<>();
-        if (limit > 0) {
-            history(address, beforeHeight, beforeIndex, found -> page.add(found) && page.size() < limit);
-        }
-        return page;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tipfleet.store;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,17 @@ public interface Snapshot extends AutoCloseable {
     /** The {@code ethereum} member of a block on this chain. */
     Bytes ethereum(BlockHeader block);
 
-    /** Up to {@code limit} transactions of a block on this chain, in block order from {@code firstIndex}. */
-    List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit);
+    /**
+     * Visits up to {@code limit} transactions of a block on this chain, in block order from {@code firstIndex}, for as
+     * long as {@code wantsMore} says so. They come one at a time, as each can be megabytes.
+     */
+    void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore);
 
-    /** The same, one at a time for as long as {@code wantsMore} says so: transactions can be megabytes each. */
-    default void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
-        boolean _ = transactions(block, firstIndex, limit).stream().allMatch(wantsMore);
+    /** The same, as a list. */
+    default List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit) {
+        List<StoredTransaction> page = new ArrayList<>();
+        transactions(block, firstIndex, limit, page::add);
+        return page;
     }
 
     /** The newest transaction on this chain with that hash. */
@@ -47,13 +53,19 @@ public interface Snapshot extends AutoCloseable {
     /** The account after the block at {@code height}, which must not be below the height that the pin keeps. */
     Account account(Address address, long height);
 
-    /** Up to {@code limit} transactions sent or received strictly before that place, newest first, each once. */
-    List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit);
+    /**
+     * Visits the transactions sent or received strictly before that place, newest first and each once, for as long as
+     * {@code wantsMore} says so. The store reads no further than that.
+     */
+    void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore);
 
-    /** The same, one at a time for as long as {@code wantsMore} says so. The store reads no further than that. */
-    default void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
-        boolean _ = history(address, beforeHeight, beforeIndex, Integer.MAX_VALUE).stream()
-                .allMatch(wantsMore);
+    /** The first {@code limit} of those, as a list. */
+    default List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
+        List<StoredTransaction> page = new ArrayList<>();
+        if (limit > 0) {
+            history(address, beforeHeight, beforeIndex, found -> page.add(found) && page.size() < limit);
+        }
+        return page;
     }
 
     /** Takes one more pin, unless the last one is already gone. Each pin needs its own {@link #close}. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tipfleet.ledger.Account;
@@ -56,13 +57,13 @@ final class ListSnapshot implements Snapshot {
     }
 
     @Override
-    public List<StoredTransaction> transactions(BlockHeader header, int firstIndex, int limit) {
-        return newestFirst()
+    public void transactions(BlockHeader header, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = newestFirst()
                 .filter(block -> block.hash().equals(header.hash()))
                 .flatMap(block -> stored(block).stream())
                 .skip(firstIndex)
                 .limit(limit)
-                .toList();
+                .allMatch(wantsMore);
     }
 
     @Override
@@ -84,14 +85,13 @@ final class ListSnapshot implements Snapshot {
     }
 
     @Override
-    public List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
-        return allTransactions()
+    public void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = allTransactions()
                 .filter(item -> address.equals(item.transaction().from())
                         || address.equals(item.transaction().to()))
                 .filter(item -> item.block().height() < beforeHeight
                         || (item.block().height() == beforeHeight && item.index() < beforeIndex))
-                .limit(limit)
-                .toList();
+                .allMatch(wantsMore);
     }
 
     @Override

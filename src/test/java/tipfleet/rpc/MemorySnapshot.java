@@ -35,12 +35,12 @@ record MemorySnapshot(List<Block> chain) implements Snapshot {
     }
 
     @Override
-    public List<StoredTransaction> transactions(BlockHeader block, int firstIndex, int limit) {
-        return IntStream.range(firstIndex, block.transactionCount())
+    public void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = IntStream.range(firstIndex, block.transactionCount())
                 .limit(limit)
                 .mapToObj(i -> new StoredTransaction(
                         block, i, whole(block).transactions().get(i)))
-                .toList();
+                .allMatch(wantsMore);
     }
 
     @Override
@@ -63,7 +63,7 @@ record MemorySnapshot(List<Block> chain) implements Snapshot {
     }
 
     @Override
-    public List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
+    public void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
         throw new UnsupportedOperationException("JSON-RPC reads no history");
     }
 
