@@ -1,7 +1,5 @@
 package tipfleet.coordinator;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.HashMap;
@@ -9,16 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.chain.ChainEvent;
 import tipfleet.net.ApiException;
-import tipfleet.node.Lifecycle;
+import tipfleet.node.DeadlineTimer;
 import tipfleet.node.MonotonicClock;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.FleetStatus;
@@ -42,26 +38,24 @@ final class CoordinatorHost {
     /** The coordinator's state at one moment. */
     record Observation(FleetStatus status, LivePeers peers, long tipAgeNanos, long atNanos) {}
 
-    private final EventLoop loop;
     private final Scheduler thread;
     private final Coordinator coordinator;
+    private final DeadlineTimer timer;
     private final RaftMember member;
     private final SourcePlanner planner;
     private final Traffic traffic;
     private final Audience audience;
     private final Map<Command.Drain, CompletableFuture<Outcome>> drains = new HashMap<>();
     private @Nullable Integer leadingTerm;
-    private @Nullable Future<?> timer;
-    private long timerNanos = Timing.NEVER;
     private long tipSinceNanos = MonotonicClock.nanos();
 
     CoordinatorHost(
             EventLoop loop, Executor planning, Policy policy, Group group, RaftMember.Host raft, Traffic traffic)
             throws IOException {
-        this.loop = loop;
         this.thread = new LoopScheduler(loop);
         this.traffic = traffic;
         this.coordinator = new Coordinator(policy, new LogEffects());
+        this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
         this.planner = new SourcePlanner(coordinator, thread, planning);
         this.audience = new Audience(traffic.replicasHeardAt::size, traffic::replicasHeardSince);
         this.member = new RaftMember(group, raft, new Replication(this, audience));
@@ -83,21 +77,7 @@ final class CoordinatorHost {
 
     /** Queues an event for the coordinator's thread, which gives it the time. A caller's events keep their order. */
     void post(LongConsumer event) {
-        thread.execute(() -> handle(event));
-    }
-
-    private void handle(LongConsumer event) {
-        event.accept(MonotonicClock.nanos());
-        long deadline = coordinator.nextDeadlineNanos();
-        // A timer that is too early costs one idle tick, which is cheaper than moving it for each renewal.
-        if (deadline < timerNanos) {
-            if (timer != null) {
-                timer.cancel(false);
-            }
-            timerNanos = deadline;
-            timer = loop.schedule(
-                    Lifecycle.orCrash(this::tick), Math.max(0, deadline - MonotonicClock.nanos()), NANOSECONDS);
-        }
+        thread.execute(() -> timer.run(event));
     }
 
     void committed(Command command, Outcome outcome) {
@@ -173,12 +153,6 @@ final class CoordinatorHost {
     private void lookAtAudience() {
         audience.look(leadingTerm != null, thread.nanos());
         thread.schedule(this::lookAtAudience, Audience.LOOK_INTERVAL);
-    }
-
-    private void tick() {
-        timer = null;
-        timerNanos = Timing.NEVER;
-        handle(coordinator::tick);
     }
 
     private final class LogEffects implements Effects {

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +12,11 @@ import org.slf4j.LoggerFactory;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Sources;
+import tipfleet.node.DeadlineTimer;
 import tipfleet.node.Lifecycle;
-import tipfleet.node.MonotonicClock;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
@@ -49,9 +47,8 @@ final class SessionHost {
     private final Listener listener;
     private final Gate gate;
     private final ReplicaSession session;
+    private final DeadlineTimer timer;
     private final CountDownLatch left = new CountDownLatch(1);
-    private @Nullable Future<?> timer;
-    private long timerDeadline = Timing.NEVER;
     private long highestEpoch;
     private long chainEpoch;
     private long permitEpoch;
@@ -62,6 +59,7 @@ final class SessionHost {
         this.loop = loop;
         this.listener = listener;
         session = new ReplicaSession(self, new SecureRandom().nextLong(), mode, highestEpoch, new Effects());
+        timer = new DeadlineTimer(loop, session::nextDeadlineNanos, session::tick);
         gate = new Gate(store, callback -> submit(now -> session.confirm(callback, now)));
     }
 
@@ -71,7 +69,7 @@ final class SessionHost {
 
     /** Must be called on the control loop. */
     void receive(Outbox<ToCoordinator> link, ToReplica message) {
-        step(now -> session.receive(link, message, now));
+        timer.run(now -> session.receive(link, message, now));
     }
 
     /** Tells the coordinator what is held, and what keeps this replica from holding more. */
@@ -97,27 +95,7 @@ final class SessionHost {
     }
 
     private void submit(LongConsumer event) {
-        loop.execute(Lifecycle.orCrash(() -> step(event)));
-    }
-
-    private void step(LongConsumer event) {
-        event.accept(MonotonicClock.nanos());
-        long deadline = session.nextDeadlineNanos();
-        // An early tick does no harm, so the timer is only ever brought forward.
-        if (deadline < timerDeadline) {
-            if (timer != null) {
-                timer.cancel(false);
-            }
-            timerDeadline = deadline;
-            timer = loop.schedule(
-                    Lifecycle.orCrash(this::tick), deadline - MonotonicClock.nanos(), TimeUnit.NANOSECONDS);
-        }
-    }
-
-    private void tick() {
-        timer = null;
-        timerDeadline = Timing.NEVER;
-        step(session::tick);
+        loop.execute(Lifecycle.orCrash(() -> timer.run(event)));
     }
 
     private final class Effects implements SessionEffects {
