@@ -81,8 +81,9 @@ final class Importer implements AutoCloseable {
     }
 
     void start() {
-        merger.start();
+        // In this order: a thread that the merger's first news started would inherit its low priority for good.
         thread.scheduleWithFixedDelay(Lifecycle.orCrash(this::plan), 0, REPLAN_MILLIS, TimeUnit.MILLISECONDS);
+        merger.start();
     }
 
     void chainChanged(Chain newest) {
