@@ -49,9 +49,10 @@ shows why one server cannot do both against clients that keep asking. Reading a 
 about half of the cost of an answer (send 39%, receive and parse 12%). Refusing two requests for each one answered would
 take the whole core.
 
-So a refusal is a signal that moves a balancer away, not a way to absorb load. A loop refuses only after three rounds in
-a row have each taken over 50 ms, so that a pause or one cold read refuses nobody, and spends at most a tenth of its time
-on it. Everything else is answered late, and the connection limit bounds how late. The figures are in
+So a refusal is a signal that moves a balancer away, not a way to absorb load. A loop refuses only after four separate
+stretches of 50 ms with requests still waiting, so that a pause or one cold read refuses nobody, and spends at most a tenth
+of its time on it. (The first rule counted long rounds, and is the one that the figures were taken with. A test with
+pipelining clients showed that rounds can grow for 11 s before the third begins.) Everything else is answered late, and the connection limit bounds how late. The figures are in
 [docs/one-core.md](../docs/one-core.md).
 
 This misses the target. Against an open-loop client at 100,000/s the replica kept its lease and its imports, but only

@@ -55,11 +55,18 @@ class OverloadTest {
         Rounds rounds = new Rounds(DELAY);
         List<Integer> refused = new ArrayList<>();
 
-        for (int round = 0; round < 2; round++) {
-            rounds.run(3, _ -> work(DELAY.multipliedBy(2)), refused::add);
-        }
+        rounds.run(4, turn -> work(turn == 0 ? DELAY.multipliedBy(20) : Duration.ZERO), refused::add);
 
         assertThat(refused).isEmpty();
+    }
+
+    @Test
+    void oneEndlessRoundIsOverloadToo() {
+        List<Integer> refused = new ArrayList<>();
+
+        new Rounds(DELAY).run(10, _ -> work(DELAY.multipliedBy(2)), refused::add);
+
+        assertThat(refused).first().isEqualTo(4);
     }
 
     @Test
