@@ -131,9 +131,13 @@ final class ProgressCheck {
                 .filter(block -> arrived(block) <= catchUpBy - Limits.IMPORT)
                 .findFirst()
                 .orElseThrow();
-        long released = seenOrEnd(missed.get());
-        findings.add("%s: let go after %s, caught up after %s"
-                .formatted(subject, Times.span(released - start), Times.span(caughtUp(released) - start)));
+        long released = Math.max(start, seenOrEnd(missed.get()));
+        // With a slow ledger the time is mostly the wait for a block to tell by.
+        String late = releaseBy > start + Limits.RELEASE
+                ? "; the first block that it lacks came only after " + Times.span(arrived(missed.get()) - start)
+                : "";
+        findings.add("%s: let go after %s, caught up after %s%s"
+                .formatted(subject, Times.span(released - start), Times.span(caughtUp(released) - start), late));
         if (released > releaseBy + run.clockSlack()) {
             violations.add("%s: the tip was held for %s", subject, Times.span(released - start));
         }
