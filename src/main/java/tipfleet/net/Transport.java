@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import tipfleet.node.LowPriority;
 import tipfleet.node.SetupException;
 
 /** The one place that names Netty's transport and socket options. */
@@ -34,9 +35,17 @@ public final class Transport {
 
     /** Loops that share out new channels as {@code chooser} says, and not in turn. */
     public static EventLoopGroup eventLoops(String name, int threads, EventExecutorChooserFactory chooser) {
-        ThreadFactory named = Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+        return eventLoops(Thread.ofPlatform().daemon().name(name + "-", 0).factory(), threads, chooser);
+    }
+
+    /** Loops that yield the core to other threads: see {@link LowPriority}. */
+    public static EventLoopGroup lowPriorityLoops(String name, int threads, int nice) {
+        return eventLoops(LowPriority.threads(name, nice), threads, DefaultEventExecutorChooserFactory.INSTANCE);
+    }
+
+    private static EventLoopGroup eventLoops(ThreadFactory factory, int threads, EventExecutorChooserFactory chooser) {
         return new MultiThreadIoEventLoopGroup(
-                threads, new ThreadPerTaskExecutor(named), chooser, EpollIoHandler.newFactory());
+                threads, new ThreadPerTaskExecutor(factory), chooser, EpollIoHandler.newFactory());
     }
 
     /** Stops the loops without Netty's two-second quiet period. */

@@ -42,7 +42,8 @@ final class Fetcher {
     private final Stalls stalls;
     private final Executor importer;
     private final LongSupplier clock;
-    private final ExecutorService adders = Executors.newFixedThreadPool(2, LowPriority.threads("add", 0));
+    private final ExecutorService adders =
+            Executors.newFixedThreadPool(2, LowPriority.threads("add", Priorities.IMPORT_NICE));
     private final Map<Hash, Download> running = new HashMap<>();
     private long pausedUntilNanos;
     private @Nullable String trouble;

@@ -14,8 +14,6 @@ import tipfleet.store.DamagedDataException;
 
 /** The replica's background thread. It repairs the base, applies settled entries, and scrubs files when it is idle. */
 final class Merger implements AutoCloseable {
-    /** On a core that queries saturate, this still gets a fifth, which is more than importing at full size needs. */
-    private static final int NICE = 6;
     /** Every replica hears of an entry at the same instant. They should not all slow their queries at once. */
     private static final int STAGGER_MILLIS = 400;
 
@@ -25,7 +23,8 @@ final class Merger implements AutoCloseable {
     private final BlockStore store;
     private final EpochFile epochs;
     private final Runnable onProgress;
-    private final Thread thread = LowPriority.threads("merge", NICE).newThread(this::run);
+    private final Thread thread =
+            LowPriority.threads("merge", Priorities.MERGE_NICE).newThread(this::run);
     private final Semaphore news = new Semaphore(0);
     private volatile List<Settled> ready = List.of();
     private volatile @Nullable String trouble;

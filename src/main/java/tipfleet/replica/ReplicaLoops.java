@@ -10,7 +10,7 @@ public record ReplicaLoops(EventLoopGroup control, EventLoopGroup relay, EventLo
     public static ReplicaLoops create(int controlThreads, int relayThreads, int queryThreads) {
         return new ReplicaLoops(
                 Transport.eventLoops("control", controlThreads),
-                Transport.eventLoops("relay", relayThreads),
+                Transport.lowPriorityLoops("relay", relayThreads, Priorities.IMPORT_NICE),
                 Transport.eventLoops("query", queryThreads));
     }
 
