@@ -15,6 +15,7 @@ public final class Lifecycle {
     /** Starts a node and waits. SIGTERM or SIGINT closes it; a thread that dies of an exception ends the process. */
     public static void run(Callable<? extends AutoCloseable> start) throws Exception {
         Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
+        DescriptorTable.grow();
         closeOnSignal(start.call());
         new CountDownLatch(1).await();
     }
