@@ -23,8 +23,10 @@ import tipfleet.protocol.replica.ReadPermit;
 import tipfleet.protocol.replica.ReplicaSession;
 import tipfleet.protocol.replica.SessionEffects;
 
-/** A replica's real session over real links, with no store: it holds each block soon after hearing of it. */
+/** A replica's real session over real links, with no store: it holds each block within 150 ms of hearing of it. */
 final class HollowReplica implements SessionEffects, AutoCloseable {
+    private static final long SLOWEST_IMPORT_NANOS = 150 * Timing.MILLISECOND;
+
     final String id;
     volatile ReadPermit permit;
     volatile Sources sources = Sources.NONE;
@@ -42,6 +44,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     private Future<?> timer;
     private long timerNanos = Timing.NEVER;
     private long coveredUntil;
+    private Chain newest = Chain.EMPTY;
 
     /** Tells {@code gaps} how long each spell without leave to answer lasted, in nanoseconds. */
     HollowReplica(String id, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
@@ -51,7 +54,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
         this.session = new ReplicaSession(
                 Pretence.peer(id), ThreadLocalRandom.current().nextLong(), ReadMode.LEASE, 0, this);
         this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
-        loop.execute(() -> chainChanged(Chain.EMPTY));
+        loop.execute(() -> chainChanged(newest));
     }
 
     /** The tip's height if a query would be answered now, and otherwise -1. */
@@ -69,7 +72,12 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     @Override
     public void chainChanged(Chain chain) {
         if (!stuck) {
-            loop.execute(() -> handle(now -> session.holdingsChanged(Pretence.holdingAll(chain), now)));
+            boolean imports = chain.head() != null && chain.head().order() == chain.version();
+            newest = chain;
+            loop.schedule(
+                    () -> handle(now -> session.holdingsChanged(Pretence.holdingAll(newest), now)),
+                    imports ? ThreadLocalRandom.current().nextLong(SLOWEST_IMPORT_NANOS) : 0,
+                    NANOSECONDS);
         }
     }
 
