@@ -77,8 +77,9 @@ P4's first clock, whose limit is 3 s.
 | 8 min, confirm, seed 2 | 570,346 | 19, 0.47 s, 2.39 s | P1 to P5 kept; the 33 requests above |
 | 30 min, lease, power loss, seed 4, 173 episodes | 3,570,244 | 72, 0.96 s, 1.69 s | P1, P2 and P5 kept; **P3, P4 and service broken** |
 | 14 min, confirm, 5 coordinator nodes, seed 5, 84 episodes | 1,148,260 | 35, 0.44 s, 1.60 s | no violation |
+| 30 min, lease, power loss, seed 4 again, on `c01b1dc`, whose elections and warm-up had been mended | 2,818,343 | 71, 0.99 s, 1.69 s | no violation |
 
-In the 30-minute run the tip once stood still for 6.0 s, 1,397 requests failed around it, and two attempts waited 2.1 and
+In the first 30-minute run the tip once stood still for 6.0 s, 1,397 requests failed around it, and two attempts waited 2.1 and
 2.2 s. All fell within 80 s in which a trial at nice -15 held two of its cores and the load average was 60 to 70. The
 client's own timers fired 2 s late, and elections took nine terms. Starvation is the likely cause, but that is not
 proven, and the run does not count as clean. It does show that P4 assumes processor time.

@@ -24,7 +24,7 @@ import tipfleet.promises.HandLedger.Block;
 import tipfleet.record.Publication;
 import tipfleet.record.Reply;
 
-/** P1 to P3 on real processes, with blocks posted by hand through every kind of fork. */
+/** P1 to P3 on real processes, with blocks posted one at a time through every kind of fork. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ForksIT {
     private static final int DEEPEST_FORK = 6;

@@ -21,7 +21,7 @@ class FaultLogTest {
                 12 ready coordinator-1
                 11 heal coordinator-1   # replica-7 stays down
                 10.25 power-loss replica-7,coordinator-1
-                node replica-7 node17
+                node replica-7 host17
                 """);
 
         assertThat(log.faults())
@@ -31,7 +31,7 @@ class FaultLogTest {
                         10_250_000,
                         Map.of("coordinator-1", 11_000_000L),
                         Map.of("coordinator-1", 12_000_000L)));
-        assertThat(log.nameOf("http://node17:7100")).isEqualTo("replica-7");
+        assertThat(log.nameOf("http://host17:7100")).isEqualTo("replica-7");
         assertThat(log.leased()).isFalse();
         assertThat(log.clockErrorMicros()).isEqualTo(20_000);
     }

@@ -1,0 +1,29 @@
+# The baseline, and what has been gained since
+
+The tag `baseline` is `f856bb1fafbe3a5139caf18b58839eae2effa427`: the first commit at which the whole path ran, with every
+query confirmed by the coordinator and no speed work. It was tagged before the first journal entries were written, so that
+speed work could start.
+
+## Against `b1e7aac`: leases, direct JSON, the warm-up and batched merges
+
+`./tipfleet bench` with its defaults, alternately, on a quiet 32-core AMD EPYC machine. Every run answered all 3,599,479
+requests, and none wrongly.
+
+| In order | baseline | new | baseline | new | baseline | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| Wait, p99 in the worst 10 s, ms | 178 | 2.3 | 112 | 2.4 | 9.7 | 2.6 |
+| Wait, p50 and p99, ms | 1.6, 9.0 | 0.29, 1.5 | 1.5, 6.5 | 0.30, 1.6 | 1.6, 6.0 | 0.28, 1.6 |
+| Tip lag, p50 and p99, ms | 190, 454 | 170, 320 | 114, 252 | 167, 218 | 117, 173 | 166, 227 |
+| Replicas serving | 99.94% | 100% | 99.92% | 100% | 99.91% | 100% |
+| Requests/s on one core | 3,400 | 7,100 | 5,000 | 7,100 | 4,000 | 9,300 |
+| The machine's CPU seconds | 2,582 | 1,301 | 2,412 | 1,311 | 2,474 | 1,265 |
+
+The cost is about 50 ms of tip lag at the median, which fits the handover that leases need and `confirm` does not.
+
+The one-core search is coarse. Its first and third steps always meet a fork of the seeded ledger, and it is the forks'
+bursts of imports that break the wait goal there.
+
+## A first attempt that measured nothing
+
+The first full run was on the build machine at a load of 55 to 60. It had no wrong answer, but 297,527 requests failed and
+the client itself began 2.7 million late. Since then every report says how many requests the client began late.

@@ -1,0 +1,60 @@
+# Sharing one core between queries and imports
+
+**Problem.** Of the three numbers, the largest miss was the rate that one core carries within the wait goal. The core could
+answer over 40,000 requests/s, yet p99 passed 10 ms below 10,000, when it was only half busy.
+
+**Cause.** Sampling each thread's scheduler counters every 250 ms showed the query thread runnable but waiting whenever a
+block arrived. The relay and the adder ran at the queries' priority, so for a few hundred milliseconds queries could have
+half the core at most, and less when a merge or the compiler ran too.
+
+## Options
+
+`bench/one-core.sh --parts WAITS`, 20 s at each rate, one run each, on a machine shared at a load of about 30. Cells are p99
+and the median tip lag, in ms.
+
+| Nice of relay and adder, merge, compaction | 5,000/s | 10,000/s | 15,000/s | 20,000/s |
+| --- | --- | --- | --- | --- |
+| 0, 6, 9 (`72a37eb`) | 4.1; 347 | 40; 340 | 276; 352 | 1,409; 332 |
+| 7, 9, 9 (**chosen**, `fa9ac65`) | 2.7; 312 | 4.2; 324 | 268; 352 | 14% failed; 647 |
+| 19, 19, 19 (three constants of `fa9ac65`) | 2.9; 325 | 3.7; 349 | 133; 528 | 426; 1,100 |
+
+Nice 19 lets a busy replica starve its own imports: its longest lag was 3.2 s, which gets it benched and moves its load to
+the others. Nice 7 keeps a sixth of a saturated core for them.
+
+`./tipfleet bench --duration 30s --warm-up 15s`, alternately on a quiet machine. "After" is `7319e3e`, which also has the
+descriptor table's fix below.
+
+| In order | before | after | before | after | before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| Requests/s on one core | 10,000 | 8,400 | 8,400 | 16,800 | 10,000 | 11,800 |
+| Five replicas: wait, p99 in the worst 10 s, ms | 7.6 | 2.4 | 1.8 | 2.1 | 2.0 | 4.9 |
+| Five replicas: tip lag p50, ms | 274 | 211 | 175 | 184 | 178 | 203 |
+
+The median rose by 18%, but the ranges overlap, so the gain is likely and not shown.
+
+## What it costs on real machines
+
+83 one-core replicas at 450 requests/s each, one run of each, nice 7 first:
+
+| | Nice 7 | Nice 0 |
+| --- | --- | --- |
+| Wait, p99 in the worst 10 s | 32.0 ms | 32.6 ms |
+| Tip lag, p50 | 1,291 ms | 1,143 ms |
+| Serving, before any fault | 96.1% | 98.3% |
+| Benchings | 54 | 32 |
+
+So at the customer's light load the change buys nothing and costs lag and benchings. It stays because the wait ranks first
+and is far better at 10,000/s, but it is a close call. The better design would raise the importer's priority when the core
+has room or the replica falls behind. A thread cannot raise its own priority without privileges, so that needs two threads.
+
+## Wrong guesses, and what is left
+
+At 15,000/s, p99 stayed above 100 ms even at nice 19. We guessed a full collection, and then a lock in the store. The
+collector's log had no pause over 12 ms after the warm-up, and the query thread was almost never asleep on a lock. It showed
+two other things:
+
+- The query thread slept in `synchronize_rcu`, about 20 ms at a time. Linux was doubling the descriptor table, because a small
+  backlog makes an open-loop client open hundreds of connections. Nodes now grow the table when they start.
+- The JIT compiler took 13 to 40% of the core at those same moments, at the queries' priority. Presumably the backlog reaches
+  code that the warm-up did not. That is not mended. Warming up on bursts of connections, or lowering the compiler's priority
+  after the warm-up, is the next thing to try.
