@@ -18,6 +18,8 @@ and the median tip lag, in ms.
 | 7, 9, 9 (**chosen**, `fa9ac65`) | 2.7; 312 | 4.2; 324 | 268; 352 | 14% failed; 647 |
 | 19, 19, 19 (three constants of `fa9ac65`) | 2.9; 325 | 3.7; 349 | 133; 528 | 426; 1,100 |
 
+Two later runs of the chosen row gave 8.8 and 70 ms at 10,000/s, so single cells prove little.
+
 Nice 19 lets a busy replica starve its own imports: its longest lag was 3.2 s, which gets it benched and moves its load to
 the others. Nice 7 keeps a sixth of a saturated core for them.
 
