@@ -1,0 +1,84 @@
+# The final check, by a second model
+
+A second model, which wrote none of the product, recorded what clients sent and got while nodes failed, and held the
+record against each promise. Every run was on one 32-core machine, pinned to cores of its own. Other jobs shared the
+disk and the remaining cores throughout, so the times here are upper figures rather than benchmarks.
+
+No run so far shows a violation. A 30-minute soak and a run with 25 MB blocks are still going.
+
+## What is promised
+
+| | Promise | Stated in |
+| --- | --- | --- |
+| P1 | Every answer names its block, has the same bytes everywhere, and equals a model. Refusals and malformed requests name none. | [promises](../docs/promises.md) |
+| P2 | No request gets an older block than one already answered, across REST, JSON-RPC, the stream and `?wait=tip`. | promises |
+| P3 | A cut-off replica refuses, promptly and in the stated form: at once under `confirm`, within 2 s under leases. | promises |
+| P4 | A failed replica stops holding the tip within 3 s, and the tip catches up within 5 s, even if the leader fails too. | promises |
+| P5 | A tip is never lost or moved back, and an abandoned one can be exported. | promises |
+| Service | With a quorum and half the replicas, the fleet is never silent for 3 s, and healed nodes return. | promises |
+| Pages | A cursor works on any replica with no gap or repeat, and gets 409 once its block is abandoned. | [API](../docs/api.md) |
+| Stream | `tip` is the body of `/v1/tip`; `fork` precedes each switch and names the common ancestor; `Last-Event-ID` resumes. | API |
+| JSON-RPC | A batch is answered from one tip, with the documented error codes. | [Ethereum](../docs/ethereum.md) |
+| Feed | Posting a known block again is 202 and never moves the head. A wiped feed carries on. | [publishing](../docs/publishing.md) |
+| Restarts | A node's `command` starts it on its own, an empty or an old folder, and a second `up` resumes the fleet. | [operations](../docs/operations.md) |
+
+## What was run
+
+The product's source is the same in all of these commits.
+
+| Run | Commit | Seed | Length | Cores | Faults |
+| --- | --- | --- | --- | --- | --- |
+| A. Own recorder, `lease` | `c64f762` | 40417 | 333 s | 6 | 21 episodes |
+| B. Own recorder, `confirm` | `c64f762` | 77251 | 369 s | 6 | the same 21, in another order |
+| C. `chaos --tip-read confirm` | `7319e3e` | 550137 | 520 s | 6 | 56 drawn episodes |
+
+**The own recorder** is two Python scripts that share nothing with the project, and are not kept in it. It drives
+`tipfleet up --ledger none`, with 5 replicas and 3 coordinator nodes, through `fleet.json` and HTTP alone. It posts a
+JSON block every 250 ms. Some start a fork 1 to 6 deep or return to an abandoned branch, and abandoned transactions come
+back in other blocks. Four clients and one stream read from each replica, ready or not, on one monotonic clock.
+
+Its episodes kill, stop or pause one or two replicas; kill or pause the leader, alone and 0, 0.5, 0.85 and 1.1 s after a
+replica; take the quorum away; wake a paused replica while there is no quorum; wipe the leader, the feed and every
+replica in turn; give a replica and the leader an old disk; and kill everything three times.
+
+Limits and seeds were fixed before the first run. No run was repeated, except that A's first start recorded nothing,
+through a bug in the recorder, and was started again with the same seed. A wrong balance, a stale tip and an answer
+without a quorum were then planted in A's record, and the checker reported exactly those three.
+
+## Verdicts
+
+| | A | B | C |
+| --- | --- | --- | --- |
+| P1: answers equal to the model | 312,504 | 233,855 | 1,199,254 |
+| P1: repeats with the same bytes | 105,337 | 68,835 | 582,791 |
+| P2: tips, branch switches | 812, 42 | 936, 55 | 1,621, 152 |
+| P3: well-formed refusals | 69,848 | 76,164 | 91,632 |
+| P3: last answered request, sent after the cut by | 1.16 s | none | none |
+| P4: faults timed, median, worst | 16, 1.16 s, 2.10 s | 16, 0.60 s, 1.66 s | 22, 0.46 s, 1.60 s |
+| P5: restarts of everything; slowest return | 3; 20.2 s | 3; 23.2 s | 2; 9.8 s |
+| P5: former tips exported intact | all 812 | all 936 | 12 of 12 tried |
+| Violations | 0 | 0 | 0 |
+
+P4's time runs from the fault until a client sees the first block published after it, or a newer one, so it covers both
+of the promise's clocks. The worst case in A was a paused replica with the leader paused 0.5 s later.
+
+In A and B together, the other promises held over 126,543 JSON-RPC requests (279,173 calls of 7 methods), 7,714 `tip` and
+434 `fork` events, 1,038 abandoned cursors, 523 answers to `?wait=tip` and 7,649 malformed requests. With a quorum, the
+longest silence was 0.35 s. The slowest refusal by a running replica took 1.82 s, against a limit of 2 s.
+
+## Seen on the way
+
+- A fork to a lower height makes the tip wait, by design for up to 2.5 s ([protocol](../docs/protocol.md)). P4's list of
+  reasons to wait does not name it. The own checker would have allowed such a fault 5 s; none needed even 3 s.
+- A coordinator node whose disk is full ends with an error, and the others carry on. It must be started again.
+- A replica that missed an abandoned tip logs its file as "damaged" before it fetches it. Nothing was damaged.
+
+## Not checked
+
+- Real machines: none were available for this check. Partitions and power loss were the fault runner's, on one host.
+  So this check does not clear the failures of P4 on 83 machines that [performance](../docs/performance.md) reports.
+- The own recorder has no partitions, stalls or power loss, so the stream and full JSON-RPC were checked only under
+  kills, pauses, lost disks and a lost quorum.
+- More than 5 replicas, 5 coordinator nodes, mutual TLS between hosts, the balancers, the Ethereum follower,
+  `eth_getLogs`, caching, the size limits, and every figure for speed.
+- Drifting or frozen monotonic clocks, slow disks and torn sectors.
