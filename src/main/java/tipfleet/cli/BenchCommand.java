@@ -22,7 +22,7 @@ import tipfleet.report.ResultFile;
 @Command(
         name = "bench",
         description = {
-            "Measures the wait, the tip lag and one core's rate on a throw-away fleet.",
+            "Measure the wait, the tip lag and one core's rate on a throw-away fleet.",
             "By default, 25MB blocks with forks and the standard mix at 20,000 requests/s for 3m after a warm-up of"
                     + " 20s. Every answer is checked; exits with 1 if one was wrong or a node died."
         })

@@ -18,7 +18,7 @@ import tipfleet.node.SetupException;
 import tipfleet.record.FaultLog;
 import tipfleet.record.FaultLogParser;
 
-@Command(name = "check", description = "Holds the record of a run against each promise. Exits with 1 if any is broken.")
+@Command(name = "check", description = "Hold the record of a run against each promise. Exits with 1 if any is broken.")
 final class CheckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

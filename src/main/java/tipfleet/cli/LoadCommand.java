@@ -38,7 +38,7 @@ import tipfleet.report.Results;
 @Command(
         name = "load",
         description = {
-            "Sends queries on a schedule, and checks every answer against a model.",
+            "Send queries on a schedule, and check every answer against a model.",
             "By default, the standard mix at 1,000 requests/s for 30 s after a warm-up of 5 s. The fleet must be"
                     + " serving a synthetic ledger. Exits with 1 if any answer was wrong or stale."
         },

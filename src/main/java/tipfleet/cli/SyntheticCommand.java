@@ -27,7 +27,7 @@ import tipfleet.synthetic.Publisher;
 @Command(
         name = "synthetic",
         description = {
-            "Publishes a seeded, made-up ledger with forks, by default in blocks of 100KB.",
+            "Publish a seeded, made-up ledger with forks, by default in blocks of 100KB.",
             "It carries on after the fleet's newest block, and outlasts any outage of the feed."
         })
 final class SyntheticCommand implements Callable<Integer> {

@@ -71,6 +71,8 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--tip-read", paramLabel = "MODE", description = ReplicaOptions.TIP_READ)
     private @Nullable ReadMode tipRead;
 
+    private volatile boolean stopping;
+
     @Override
     public Integer call() throws Exception {
         UpSettings settings = settings();
@@ -95,6 +97,8 @@ final class UpCommand implements Callable<Integer> {
                     api,
                     fleet.nodes(Role.COORDINATOR).stream().map(LocalNode::url).toList());
             publisher.ifPresent(UpCommand::reportEnd);
+            // Closed first, so that stopping the fleet is not reported as a fault.
+            open.add(() -> stopping = true);
             watch(admin);
             return 0;
         }
@@ -163,7 +167,7 @@ final class UpCommand implements Callable<Integer> {
                         "The ledger has stopped" + (failure == null ? "." : ": " + failure.getMessage())));
     }
 
-    private static void watch(AdminClient admin) throws InterruptedException {
+    private void watch(AdminClient admin) throws InterruptedException {
         TipTicker ticker = new TipTicker();
         boolean reachable = true;
         while (!Thread.interrupted()) {
@@ -171,7 +175,7 @@ final class UpCommand implements Callable<Integer> {
                 ticker.lines(admin.fleet()).forEach(System.out::println);
                 reachable = true;
             } catch (IOException | ApiException e) {
-                if (reachable) {
+                if (reachable && !stopping) {
                     System.out.println("No coordinator answers.");
                 }
                 reachable = false;
