@@ -4,7 +4,8 @@ A second model, which wrote none of the product, recorded what clients sent and 
 record against each promise. Every run was on one 32-core machine, pinned to cores of its own. Other jobs shared the
 disk and the remaining cores throughout, so the times here are upper figures rather than benchmarks.
 
-No run so far shows a violation. A 30-minute soak and a run with 25 MB blocks are still going.
+**No run showed a violation.** P4 with full-size blocks was timed only once, on 3 replicas, and nothing here ran on real
+machines.
 
 ## What is promised
 
@@ -31,6 +32,8 @@ The product's source is the same in all of these commits.
 | A. Own recorder, `lease` | `c64f762` | 40417 | 333 s | 6 | 21 episodes |
 | B. Own recorder, `confirm` | `c64f762` | 77251 | 369 s | 6 | the same 21, in another order |
 | C. `chaos --tip-read confirm` | `7319e3e` | 550137 | 520 s | 6 | 56 drawn episodes |
+| D. Soak: `chaos --power-loss`, `lease` | `7319e3e` | 918273 | 1,814 s | 8 | 174 drawn episodes, with 41 power losses |
+| E. `chaos --power-loss`, `lease`, 25 MB every 2 s, 3 replicas | `480a539` | 31337 | 56 s | 6 | a paused replica, then the leader; a wipe; everything |
 
 **The own recorder** is two Python scripts that share nothing with the project, and are not kept in it. It drives
 `tipfleet up --ledger none`, with 5 replicas and 3 coordinator nodes, through `fleet.json` and HTTP alone. It posts a
@@ -47,17 +50,17 @@ without a quorum were then planted in A's record, and the checker reported exact
 
 ## Verdicts
 
-| | A | B | C |
-| --- | --- | --- | --- |
-| P1: answers equal to the model | 312,504 | 233,855 | 1,199,254 |
-| P1: repeats with the same bytes | 105,337 | 68,835 | 582,791 |
-| P2: tips, branch switches | 812, 42 | 936, 55 | 1,621, 152 |
-| P3: well-formed refusals | 69,848 | 76,164 | 91,632 |
-| P3: last answered request, sent after the cut by | 1.16 s | none | none |
-| P4: faults timed, median, worst | 16, 1.16 s, 2.10 s | 16, 0.60 s, 1.66 s | 22, 0.46 s, 1.60 s |
-| P5: restarts of everything; slowest return | 3; 20.2 s | 3; 23.2 s | 2; 9.8 s |
-| P5: former tips exported intact | all 812 | all 936 | 12 of 12 tried |
-| Violations | 0 | 0 | 0 |
+| | A | B | C | D | E |
+| --- | --- | --- | --- | --- | --- |
+| P1: answers equal to the model | 312,504 | 233,855 | 1,199,254 | 5,356,790 | 119,810 |
+| P1: repeats with the same bytes | 105,337 | 68,835 | 582,791 | 3,294,757 | 63,949 |
+| P2: tips, branch switches | 812, 42 | 936, 55 | 1,621, 152 | 5,294, 527 | 23, 2 |
+| P3: well-formed refusals | 69,848 | 76,164 | 91,632 | 363,822 | 18,076 |
+| P3: last answered request, sent after the cut by | 1.16 s | none | none | 1.15 s | none |
+| P4: faults timed, median, worst | 16, 1.16 s, 2.10 s | 16, 0.60 s, 1.66 s | 22, 0.46 s, 1.60 s | 68, 1.01 s, 1.73 s | 1, 1.54 s |
+| P5: restarts of everything; slowest return | 3; 20.2 s | 3; 23.2 s | 2; 9.8 s | 6; 14.2 s | 1; 10.4 s |
+| P5: former tips exported intact | all 812 | all 936 | 12 of 12 tried | 12 of 12 tried | 5 of 5 tried |
+| Violations | 0 | 0 | 0 | 0 | 0 |
 
 P4's time runs from the fault until a client sees the first block published after it, or a newer one, so it covers both
 of the promise's clocks. The worst case in A was a paused replica with the leader paused 0.5 s later.
@@ -65,6 +68,31 @@ of the promise's clocks. The worst case in A was a paused replica with the leade
 In A and B together, the other promises held over 126,543 JSON-RPC requests (279,173 calls of 7 methods), 7,714 `tip` and
 434 `fork` events, 1,038 abandoned cursors, 523 answers to `?wait=tip` and 7,649 malformed requests. With a quorum, the
 longest silence was 0.35 s. The slowest refusal by a running replica took 1.82 s, against a limit of 2 s.
+
+In C, D and E, every request that failed did so with no quorum or most replicas down. A further 10, 35 and 2 faults were
+not timed for P4, because the tip was allowed to wait or no block was published during them.
+
+## Memory, threads and descriptors
+
+They were level over the soak. Each cell is the highest sample of any node in that role, in each five minutes.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Replica: anonymous MiB | 419 | 422 | 434 | 427 | 435 | 428 |
+| Replica: threads | 55 | 59 | 62 | 58 | 61 | 54 |
+| Replica: descriptors | 1,902 | 2,735 | 3,197 | 3,198 | 3,205 | 3,202 |
+| Coordinator: anonymous MiB | 213 | 208 | 211 | 217 | 206 | 232 |
+| Coordinator: threads | 45 | 47 | 46 | 46 | 44 | 46 |
+| Coordinator: descriptors | 84 | 84 | 84 | 83 | 84 | 84 |
+| Feed: anonymous MiB | 504 | 505 | 364 | 304 | 430 | 269 |
+| Feed: threads | 47 | 46 | 47 | 48 | 48 | 48 |
+| Feed: descriptors | 107 | 105 | 103 | 107 | 105 | 102 |
+
+A replica's descriptors rise with history until its cache of 2,048 block files is full. Those near 3,200 had about 2,060
+block files and 1,045 sockets open; the load client opens up to 1,024 connections to a replica.
+
+The soak's faults restart nodes: the longest life was 234 s for a replica, 285 s for the feed and 1,177 s for a
+coordinator node. So it shows that nothing grows across restarts, and would miss a slow leak in a replica.
 
 ## Seen on the way
 
@@ -76,7 +104,7 @@ longest silence was 0.35 s. The slowest refusal by a running replica took 1.82 s
 ## Not checked
 
 - Real machines: none were available for this check. Partitions and power loss were the fault runner's, on one host.
-  So this check does not clear the failures of P4 on 83 machines that [performance](../docs/performance.md) reports.
+  So this check does not clear the failures of P4 on 83 machines in [the record of those runs](real-machines.md).
 - The own recorder has no partitions, stalls or power loss, so the stream and full JSON-RPC were checked only under
   kills, pauses, lost disks and a lost quorum.
 - More than 5 replicas, 5 coordinator nodes, mutual TLS between hosts, the balancers, the Ethereum follower,
