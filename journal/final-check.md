@@ -4,8 +4,8 @@ A second model, which wrote none of the product, recorded what clients sent and 
 record against each promise. Every run was on one 32-core machine, pinned to cores of its own. Other jobs shared the
 disk and the remaining cores throughout, so the times here are upper figures rather than benchmarks.
 
-**No run showed a violation.** P4 with full-size blocks was timed only once, on 3 replicas, and nothing here ran on real
-machines.
+**No run showed a violation.** But P4 with full-size blocks was timed only once, on 3 replicas; nothing here ran on real
+machines; and level memory is not shown for a replica that is never restarted.
 
 ## What is promised
 
@@ -34,6 +34,7 @@ The product's source is the same in all of these commits.
 | C. `chaos --tip-read confirm` | `7319e3e` | 550137 | 520 s | 6 | 56 drawn episodes |
 | D. Soak: `chaos --power-loss`, `lease` | `7319e3e` | 918273 | 1,814 s | 8 | 174 drawn episodes, with 41 power losses |
 | E. `chaos --power-loss`, `lease`, 25 MB every 2 s, 3 replicas | `480a539` | 31337 | 56 s | 6 | a paused replica, then the leader; a wipe; everything |
+| F. `chaos`, `lease`, a block every 100 ms | `480a539` | 60606 | 425 s | 6 | 65 pauses, partitions and stalls, and no restart |
 
 **The own recorder** is two Python scripts that share nothing with the project, and are not kept in it. It drives
 `tipfleet up --ledger none`, with 5 replicas and 3 coordinator nodes, through `fleet.json` and HTTP alone. It posts a
@@ -93,6 +94,12 @@ block files and 1,045 sockets open; the load client opens up to 1,024 connection
 
 The soak's faults restart nodes: the longest life was 234 s for a replica, 285 s for the feed and 1,177 s for a
 coordinator node. So it shows that nothing grows across restarts, and would miss a slow leak in a replica.
+
+Run F was added for that reason. It had no violation in 1,372,749 answers, and P4 took 1.50 s at worst over 33 faults.
+Threads, descriptors and the feed's memory levelled off. **A replica's memory did not**: by sixths of the run, its median
+was 333, 345, 358, 368, 377 and 391 MiB, while its data grew to about 110 MB. RocksDB's cache, which is bounded at
+256 MiB, filling up would fit that, but the cause was not established. A coordinator node went from 77 to 81 MiB. An
+hour or more without restarts would settle it.
 
 ## Seen on the way
 
