@@ -25,7 +25,7 @@ machines; and level memory is not shown for a replica that is never restarted.
 
 ## What was run
 
-The product's source is the same in all of these commits.
+The product's source is the same in runs A to F. `b524cf6` changed only the commands' wording and what `up` prints.
 
 | Run | Commit | Seed | Length | Cores | Faults |
 | --- | --- | --- | --- | --- | --- |
@@ -35,6 +35,7 @@ The product's source is the same in all of these commits.
 | D. Soak: `chaos --power-loss`, `lease` | `7319e3e` | 918273 | 1,814 s | 8 | 174 drawn episodes, with 41 power losses |
 | E. `chaos --power-loss`, `lease`, 25 MB every 2 s, 3 replicas | `480a539` | 31337 | 56 s | 6 | a paused replica, then the leader; a wipe; everything |
 | F. `chaos`, `lease`, a block every 100 ms | `480a539` | 60606 | 425 s | 6 | 65 pauses, partitions and stalls, and no restart |
+| G. Own recorder, `lease` | `b524cf6` | 88002 | 333 s | 8 | A's 21 episodes, in another order |
 
 **The own recorder** is two Python scripts that share nothing with the project, and are not kept in it. It drives
 `tipfleet up --ledger none`, with 5 replicas and 3 coordinator nodes, through `fleet.json` and HTTP alone. It posts a
@@ -69,6 +70,8 @@ of the promise's clocks. The worst case in A was a paused replica with the leade
 In A and B together, the other promises held over 126,543 JSON-RPC requests (279,173 calls of 7 methods), 7,714 `tip` and
 434 `fork` events, 1,038 abandoned cursors, 523 answers to `?wait=tip` and 7,649 malformed requests. With a quorum, the
 longest silence was 0.35 s. The slowest refusal by a running replica took 1.82 s, against a limit of 2 s.
+
+G had no violation in 314,040 answers. P4 took 2.03 s at worst over 16 faults, and all 792 tips were exported intact.
 
 In C, D and E, every request that failed did so with no quorum or most replicas down. A further 10, 35 and 2 faults were
 not timed for P4, because the tip was allowed to wait or no block was published during them.
