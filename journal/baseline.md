@@ -23,6 +23,21 @@ The cost is about 50 ms of tip lag at the median, which fits the handover that l
 The one-core search is coarse. Its first and third steps always meet a fork of the seeded ledger, and it is the forks'
 bursts of imports that break the wait goal there.
 
+## Against `c64f762`: the same, with the review's fixes and imports at a lower priority
+
+`./tipfleet bench --duration 30s --warm-up 15s`, alternately, on the same kind of machine. No answer was wrong, no request
+failed, and every replica served.
+
+| In order | baseline | new | baseline | new | baseline | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| Wait, p99 in the worst 10 s, ms | 14 | 1.9 | 6.9 | 1.8 | 6.0 | 2.1 |
+| Tip lag, p50 and p99, ms | 237, 281 | 187, 243 | 118, 138 | 179, 209 | 124, 142 | 184, 200 |
+| Requests/s on one core | 2,100 | 16,800 | 4,000 | 16,200 | 4,000 | 11,800 |
+| The machine's CPU seconds | 940 | 578 | 835 | 546 | 868 | 532 |
+
+Four times the rate and a third of the wait, for 60 ms more tip lag at the median. The shorter run meets other forks and has
+less history, so its rates cannot be compared with the table above.
+
 ## A first attempt that measured nothing
 
 The first full run was on the build machine at a load of 55 to 60. It had no wrong answer, but 297,527 requests failed and
