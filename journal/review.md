@@ -54,5 +54,5 @@ channels were read for their logic only, not against those libraries' sources.
   does only when fewer than four serve, posting that block again gets `tip` and not `fork_too_deep`.
 - A first `up` that is killed between founding the coordinators and saving the credentials leaves a folder that holds no
   data and has to be deleted.
-- `AdminOptions` and `FeedOptions` repeat two options. Among the 60 largest repeats, the rest are
+- Among the 60 largest repeats, those that remain are
   constructors, option lists and builders that share only their shape, and a few lines of test fakes.
