@@ -45,6 +45,22 @@ final class Importer implements AutoCloseable {
             int damagedBlocks,
             @Nullable String trouble) {
         static final Progress NONE = new Progress(Chain.EMPTY, null, 0, 0, 0, null);
+
+        /** Whether blocks of the final chain are still to be copied from peers. */
+        boolean catchingUp() {
+            return holdings == null && applied < chain.settledCount();
+        }
+
+        /** What keeps this replica from holding more, for the operator; null when all is well. */
+        @Nullable
+        String status() {
+            return trouble == null && catchingUp() ? catchUpStatus() : trouble;
+        }
+
+        String catchUpStatus() {
+            long total = chain.settledCount();
+            return "catching up: %d of %d settled blocks (%d%%)".formatted(applied, total, 100 * applied / total);
+        }
     }
 
     private final BlockStore store;
@@ -92,7 +108,7 @@ final class Importer implements AutoCloseable {
     }
 
     void sourcesChanged(Sources sources) {
-        peerLog.peers(sources.serving().isEmpty() ? sources.relays() : sources.serving());
+        thenPlan(() -> peerLog.peers(sources.serving().isEmpty() ? sources.relays() : sources.serving()));
     }
 
     void storeDamaged() {

@@ -22,7 +22,10 @@ final class PeerLog {
     private final Network network;
     private final Executor importer;
     private final Consumer<List<Settled>> onPage;
-    private volatile List<Peer> peers = List.of();
+
+    /** Null until the leader first names them, which is a moment after it first sends the chain. */
+    private @Nullable List<Peer> peers;
+
     private boolean reading;
     private @Nullable String trouble;
 
@@ -33,19 +36,21 @@ final class PeerLog {
         this.onPage = onPage;
     }
 
-    /** Any thread may call this. */
     void peers(List<Peer> candidates) {
         peers = candidates;
+        trouble = null;
     }
 
     /** Asks a peer for the entries from this one on, unless a page is already on its way. */
     void read(long from) {
-        List<Peer> candidates = peers;
-        if (candidates.isEmpty()) {
+        if (peers == null || reading) {
+            return;
+        }
+        if (peers.isEmpty()) {
             trouble = "no peer is known that has the settled log";
-        } else if (!reading) {
+        } else {
             reading = true;
-            Peer peer = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+            Peer peer = peers.get(ThreadLocalRandom.current().nextInt(peers.size()));
             Thread.startVirtualThread(() -> readFrom(peer, from));
         }
     }

@@ -1,8 +1,6 @@
 package tipfleet.replica;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.time.Duration;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,15 +10,12 @@ import tipfleet.node.Metrics;
 /** Tells the operator how importing goes: in metrics, in the log, and in a line for the fleet's status. */
 final class ProgressReport {
     private static final Logger LOG = LoggerFactory.getLogger(ProgressReport.class);
-    private static final Duration LOG_INTERVAL = Duration.ofSeconds(2);
 
-    private final String id;
+    private final ImportLog log;
     private volatile Importer.Progress latest = Importer.Progress.NONE;
-    private @Nullable String logged;
-    private long loggedNanos = System.nanoTime() - LOG_INTERVAL.toNanos();
 
     ProgressReport(String id, PrometheusRegistry registry) {
-        this.id = id;
+        log = new ImportLog(line -> LOG.info("{}: {}", id, line), System.nanoTime());
         Metrics.gauge(registry, "tipfleet_replica_tip_height", "The height of the last tip heard of.", this::height);
         Metrics.gauge(
                 registry,
@@ -48,18 +43,8 @@ final class ProgressReport {
     @Nullable
     String update(Importer.Progress progress) {
         latest = progress;
-        String line = progress.trouble();
-        long total = progress.chain().settledCount();
-        if (line == null && progress.holdings() == null && progress.applied() < total) {
-            line = "catching up: %d of %d settled blocks (%d%%)"
-                    .formatted(progress.applied(), total, 100 * progress.applied() / total);
-        }
-        if (!Objects.equals(line, logged) && System.nanoTime() - loggedNanos >= LOG_INTERVAL.toNanos()) {
-            LOG.info("{}: {}", id, line == null ? "importing normally" : line);
-            logged = line;
-            loggedNanos = System.nanoTime();
-        }
-        return line;
+        log.update(progress, System.nanoTime());
+        return progress.status();
     }
 
     /** Whether the store knows every block of the final chain, so that a miss means that there is no such block. */

@@ -60,7 +60,7 @@ class ReplicaRecoveryIT {
             replica.start();
             assertThat(answers(replica)).isEqualTo(before);
         }
-        assertThat(replicas.getLast().log()).content().contains("catching up");
+        assertThat(replicas.getLast().log()).content().containsSubsequence("catching up: 0 of", "caught up");
     }
 
     @Test
