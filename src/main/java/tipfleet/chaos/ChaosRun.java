@@ -2,7 +2,9 @@ package tipfleet.chaos;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import tipfleet.record.Holding;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +88,9 @@ public final class ChaosRun {
             }
         }
         Path directory = settings.fleet().directory();
+        for (LocalNode replica : testbed.fleet().nodes(Role.REPLICA)) {
+            Files.copy(replica.log(), records.resolve(replica.id() + Holding.LOG_SUFFIX));
+        }
         Summaries summaries = Summaries.read(List.of(records));
 
         Exports.verify(directory, settings.ledger(), summaries.tips(), settings.exports(), log);

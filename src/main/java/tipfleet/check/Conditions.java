@@ -2,7 +2,9 @@ package tipfleet.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,8 +20,6 @@ import tipfleet.record.NodeRole;
 final class Conditions {
     /** A fault is logged once it has taken effect, so its first effects come a little earlier. */
     private static final long ONSET = 500 * Times.MILLISECOND;
-
-    private static final int DURABLE_COPIES = 2;
 
     /** A time in which a node may not have been doing its part. */
     record Impairment(String node, FaultKind kind, Period period) {}
@@ -59,6 +59,24 @@ final class Conditions {
         return impairments.stream().filter(impairment -> impairment.node().equals(node));
     }
 
+    /** The replicas that were dead, paused or cut off at some time in this period, or were not yet back from it. */
+    Set<String> replicasAbsentIn(Period period) {
+        return impairments.stream()
+                .filter(impairment -> impairment.kind().removes() && impairment.period().overlaps(period))
+                .map(Impairment::node)
+                .filter(node -> NodeRole.of(node) == NodeRole.REPLICA)
+                .collect(Collectors.toSet());
+    }
+
+    /** A process reads the wall clock once, so a step spoils its times only if it starts afterwards. */
+    boolean mayHaveStartedWithWrongClock(String node) {
+        List<Fault> own = log.faults().stream().filter(fault -> fault.nodes().contains(node)).toList();
+        return own.stream()
+                .filter(step -> step.kind() == FaultKind.CLOCK_STEP)
+                .anyMatch(step -> own.stream()
+                        .anyMatch(fault -> fault.kind().endsProcess() && fault.endMicros(node) >= step.startMicros() - Limits.RETURN));
+    }
+
     /** When the replica certainly could reach no quorum of the coordinator. */
     List<Period> cutOff(String replica) {
         return when(moment -> {
@@ -94,7 +112,7 @@ final class Conditions {
         long replicas = impaired(NodeRole.REPLICA, moment, _ -> true);
         return quorumInDoubt(moment)
                 || replicas * 2 > log.replicas()
-                || log.replicas() - replicas < Math.min(DURABLE_COPIES, log.replicas());
+                || log.replicas() - replicas < Math.min(Limits.DURABLE_COPIES, log.replicas());
     }
 
     /** When the fleet may be unable to answer. Neither the feed nor a shared stall of imports is a reason. */

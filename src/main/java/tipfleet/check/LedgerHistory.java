@@ -1,6 +1,9 @@
 package tipfleet.check;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +23,7 @@ final class LedgerHistory {
     record Published(int order, BlockName name, Hash parent, long offered, long accepted) {}
 
     private final List<Published> blocks;
+    private final long[] abandonedAt;
     private final Map<Hash, Published> byHash = new HashMap<>();
 
     LedgerHistory(List<Publication> publications) {
@@ -42,6 +46,16 @@ final class LedgerHistory {
                         offer.atMicros(),
                         acceptances.getOrDefault(hash, Fault.NEVER))));
         blocks = offers.keySet().stream().map(byHash::get).toList();
+
+        abandonedAt = new long[blocks.size()];
+        Arrays.fill(abandonedAt, Fault.NEVER);
+        Deque<Published> standing = new ArrayDeque<>();
+        for (Published block : blocks) {
+            while (!standing.isEmpty() && !isOnChainOf(standing.element().name(), block.name())) {
+                abandonedAt[standing.pop().order()] = block.offered();
+            }
+            standing.push(block);
+        }
     }
 
     List<Published> blocks() {
@@ -58,6 +72,11 @@ final class LedgerHistory {
     int order(BlockName name) {
         Published block = find(name);
         return block == null ? -1 : block.order();
+    }
+
+    /** When a block that does not descend from this one was first offered, or {@link Fault#NEVER}. */
+    long abandonedAt(Published block) {
+        return abandonedAt[block.order()];
     }
 
     boolean isOnChainOf(BlockName block, BlockName descendant) {

@@ -16,8 +16,20 @@ final class Limits {
     /** P4: the tip reaches the newest block that the live replicas hold. */
     static final long CATCH_UP = 5 * SECOND;
 
-    /** Clients cannot see when replicas hold a block, so P4 takes them to, this long after the feed accepted it. */
+    /** P4: from when every live replica holds a block until clients see it, once no faulty one may hold it back. */
+    static final long HANDOVER = SECOND;
+
+    /** P4: what the failure of a coordinator node adds to that. */
+    static final long ELECTION = SECOND;
+
+    /** P4: a replica whose log is not given is taken to hold a block this long after the feed accepted it. */
     static final long IMPORT = 2 * SECOND;
+
+    /** Slow imports excuse the tip, but a fleet in which nothing is wrong must not lack a block for ever. */
+    static final long SPREAD = 15 * SECOND;
+
+    /** The copies without which the tip may wait. */
+    static final int DURABLE_COPIES = 2;
 
     /** The longest that a fleet with a quorum and most of its replicas may go without answering anyone. */
     static final long SILENCE = 3 * SECOND;

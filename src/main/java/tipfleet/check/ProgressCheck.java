@@ -13,9 +13,9 @@ import tipfleet.record.NodeRole;
  * P4. A dead, paused, cut-off or stuck replica stops holding the tip within 3 s, and the tip reaches the newest block
  * within 5 s.
  *
- * <p>Clients see a replica let go when the tip reaches a block that it cannot have: one published after its fault. A
- * ledger that publishes often therefore tests the limits sharply, and a slow one only as far as {@link Limits#IMPORT}
- * after its next block.
+ * <p>Clients see a replica let go when the tip reaches a block that it cannot have: one published after its fault. They
+ * cannot see when the others hold it. With the replicas' logs, {@link HeldBlocksCheck} sets the deadlines. Without
+ * them, every import is allowed {@link Limits#IMPORT}, which is too much for a quick fleet and too little for a slow one.
  */
 final class ProgressCheck {
     private final Run run;
@@ -24,6 +24,8 @@ final class ProgressCheck {
     private final List<Period> spreadBlockMayWait;
     private final long usualPosting;
     private final long usualLag;
+    private final Spread spread;
+    private final HeldBlocksCheck heldBlocks;
     private final Violations violations = new Violations();
     private final List<String> findings = new ArrayList<>();
 
@@ -36,6 +38,8 @@ final class ProgressCheck {
                 .toList();
         usualPosting = median(block -> block.accepted() - block.offered());
         usualLag = median(block -> Math.max(0, run.reached(block) - block.accepted()));
+        spread = new Spread(run, conditions, this::arrived);
+        heldBlocks = new HeldBlocksCheck(run, conditions, spread, blocks, violations);
     }
 
     /** Over the blocks that nothing was allowed to hold up. */
@@ -63,7 +67,13 @@ final class ProgressCheck {
             findings.add("the record has no published block; the publisher must keep a record too");
             return Verdict.of(Verdict.Promise.P4, false, findings, violations);
         }
-        checkHolds();
+        if (hasLogs()) {
+            checkHolds(Limits.SPREAD);
+            findings.add(heldBlocks.checkEveryBlock());
+        } else {
+            checkHolds(Limits.CATCH_UP);
+            findings.add("no replica's log was given, so every import is allowed " + Times.span(Limits.IMPORT));
+        }
         int timed = 0;
         for (Fault fault : run.log().faults()) {
             if (stopsImports(fault.kind()) && !fault.nodes(NodeRole.REPLICA).isEmpty() && time(fault)) {
@@ -73,20 +83,24 @@ final class ProgressCheck {
         return Verdict.of(Verdict.Promise.P4, timed > 0, findings, violations);
     }
 
+    private boolean hasLogs() {
+        return spread.witnesses() > 0;
+    }
+
     private static boolean stopsImports(FaultKind kind) {
-        return kind.halts() || kind.separates() || kind == FaultKind.STALL || kind == FaultKind.STOP;
+        return kind.removes() || kind == FaultKind.STALL;
     }
 
     /** Whatever the cause, the tip never stands still for long while a newer block waits. */
-    private void checkHolds() {
+    private void checkHolds(long limit) {
         long longest = 0;
         long lastMove = run.watched().start();
         for (Published block : blocks) {
-            long reached = seenOrEnd(block);
+            long reached = run.seenOrEnd(block);
             Period hold = new Period(Math.max(lastMove, arrived(block)), reached)
                     .longestOutside(hasSpread(block, reached) ? spreadBlockMayWait : mayWait);
             longest = Math.max(longest, hold.length());
-            if (hold.length() > Limits.CATCH_UP + run.clockSlack()) {
+            if (hold.length() > limit + run.clockSlack()) {
                 violations.add(
                         "the tip stood still for %s from %s, although %s was published at %s",
                         Times.span(hold.length()),
@@ -96,7 +110,7 @@ final class ProgressCheck {
             }
             lastMove = Math.max(lastMove, reached);
         }
-        findings.add("%,d blocks with a median lag of %s; the tip's longest wait with no excuse was %s"
+        findings.add("%,d blocks with a median lag of %s; the longest wait that no fault excuses was %s"
                 .formatted(blocks.size(), Times.span(usualLag), Times.span(longest)));
     }
 
@@ -104,9 +118,7 @@ final class ProgressCheck {
     private boolean hasSpread(Published block, long until) {
         return !new Period(block.offered(), block.accepted() + Limits.IMPORT).overlapsAny(mayWait)
                 && block.accepted() < until
-                && blocks.subList(block.order(), blocks.size()).stream()
-                        .takeWhile(later -> later.offered() < until)
-                        .allMatch(later -> run.ledger().isOnChainOf(block.name(), later.name()));
+                && run.ledger().abandonedAt(block) >= until;
     }
 
     /** Times one fault, and says whether the run allowed that. */
@@ -120,43 +132,48 @@ final class ProgressCheck {
             return false;
         }
         // A stuck replica's time runs from when most others hold a block that it lacks.
-        long start = fault.kind() == FaultKind.STALL ? arrived(missed.get()) + usualLag : fault.startMicros();
+        long mostHold = hasLogs() ? spread.of(missed.get()).most() : arrived(missed.get()) + usualLag;
+        long start = fault.kind() == FaultKind.STALL ? mostHold : fault.startMicros();
         long releaseBy = Math.max(start + Limits.RELEASE, arrived(missed.get()) + Limits.IMPORT);
         long catchUpBy = Math.max(start + Limits.CATCH_UP, releaseBy);
         if (new Period(start, catchUpBy).overlapsAny(mayWait) || !run.watched().contains(start)) {
             findings.add(subject + ": not timed, as the tip was allowed to wait");
             return false;
         }
-        Published newest = blocks.reversed().stream()
-                .filter(block -> arrived(block) <= catchUpBy - Limits.IMPORT)
-                .findFirst()
-                .orElseThrow();
-        long released = Math.max(start, seenOrEnd(missed.get()));
+        long released = Math.max(start, run.seenOrEnd(missed.get()));
         // With a slow ledger the time is mostly the wait for a block to tell by.
         String late = releaseBy > start + Limits.RELEASE
                 ? "; the first block that it lacks came only after " + Times.span(arrived(missed.get()) - start)
                 : "";
         findings.add("%s: let go after %s, caught up after %s%s"
                 .formatted(subject, Times.span(released - start), Times.span(caughtUp(released) - start), late));
+        if (hasLogs()) {
+            heldBlocks.checkFault(subject, start, missed.get());
+        } else {
+            checkWithoutLogs(subject, start, released, releaseBy, catchUpBy);
+        }
+        return true;
+    }
+
+    private void checkWithoutLogs(String subject, long start, long released, long releaseBy, long catchUpBy) {
         if (released > releaseBy + run.clockSlack()) {
             violations.add("%s: the tip was held for %s", subject, Times.span(released - start));
         }
-        if (seenOrEnd(newest) > catchUpBy + run.clockSlack()) {
+        Published newest = blocks.reversed().stream()
+                .filter(block -> arrived(block) <= catchUpBy - Limits.IMPORT)
+                .findFirst()
+                .orElseThrow();
+        if (run.seenOrEnd(newest) > catchUpBy + run.clockSlack()) {
             violations.add(
-                    "%s: the tip took %s to reach %s", subject, Times.span(seenOrEnd(newest) - start), newest.name());
+                    "%s: the tip took %s to reach %s", subject, Times.span(run.seenOrEnd(newest) - start), newest.name());
         }
-        return true;
     }
 
     /** When the tip had every block that, at the usual lag, it would have had on being let go. */
     private long caughtUp(long released) {
         return blocks.stream()
                 .filter(block -> arrived(block) + usualLag <= released)
-                .mapToLong(this::seenOrEnd)
+                .mapToLong(run::seenOrEnd)
                 .reduce(released, Math::max);
-    }
-
-    private long seenOrEnd(Published block) {
-        return Math.min(run.reached(block), run.watched().end());
     }
 }

@@ -12,7 +12,7 @@ public final class Report {
     private final List<Verdict> verdicts;
 
     public Report(Summaries summaries, FaultLog faults) {
-        run = new Run(summaries.list(), faults);
+        run = new Run(summaries, faults);
         Conditions conditions = new Conditions(run);
         verdicts = List.of(
                 IdenticalAnswersCheck.judge(run),

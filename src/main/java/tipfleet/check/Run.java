@@ -14,6 +14,7 @@ import tipfleet.check.Summary.Named;
 import tipfleet.check.Summary.Sighting;
 import tipfleet.record.Fault;
 import tipfleet.record.FaultLog;
+import tipfleet.record.Holding;
 
 /** The summaries and the fault log of one run, joined on one time line. */
 final class Run {
@@ -21,6 +22,7 @@ final class Run {
     record TipChange(Named tip, long seen) {}
 
     private final List<Summary> summaries;
+    private final List<Holding> holdings;
     private final FaultLog log;
     private final LedgerHistory ledger;
     private final List<Slice> slices;
@@ -28,8 +30,9 @@ final class Run {
     private final Map<String, List<AnswerRun>> answerRuns = new TreeMap<>();
     private final long[] reachedByOrder;
 
-    Run(List<Summary> summaries, FaultLog log) {
-        this.summaries = summaries;
+    Run(Summaries evidence, FaultLog log) {
+        this.summaries = evidence.list();
+        this.holdings = evidence.holdings();
         this.log = log;
         ledger = new LedgerHistory(all(Summary::publications).toList());
 
@@ -78,6 +81,10 @@ final class Run {
         return summaries.stream().mapToLong(count).sum();
     }
 
+    List<Holding> holdings() {
+        return holdings;
+    }
+
     FaultLog log() {
         return log;
     }
@@ -121,6 +128,11 @@ final class Run {
     /** When clients first got an answer from this block or a newer one, or {@link Fault#NEVER}. */
     long reached(LedgerHistory.Published block) {
         return reachedByOrder[block.order()];
+    }
+
+    /** The same, but no later than the end of the run. */
+    long seenOrEnd(LedgerHistory.Published block) {
+        return Math.min(reached(block), watched().end());
     }
 
     /** The runs of answers of each replica, by its name. */

@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import tipfleet.record.Holding;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
@@ -28,12 +31,15 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The summaries of a run's processes, made from record files or read from summary files (gzipped JSON). */
+/**
+ * The summaries of a run's processes and what its replicas held, made from records and logs or read from summary files
+ * (gzipped JSON).
+ */
 public final class Summaries {
     public static final String SUFFIX = ".summary";
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
-    private record Stored(int version, List<Summary> summaries) {}
+    private record Stored(int version, List<Summary> summaries, List<Holding> holdings) {}
 
     /** A record file's next entry. */
     private record Head(int file, Entry entry) {
@@ -46,15 +52,18 @@ public final class Summaries {
     }
 
     private final List<Summary> summaries;
+    private final List<Holding> holdings;
 
-    Summaries(List<Summary> summaries) {
+    private Summaries(List<Summary> summaries, List<Holding> holdings) {
         this.summaries = summaries;
+        this.holdings = holdings;
     }
 
-    /** Reads every record and summary in these files and folders. Where a process has both, its records count. */
+    /** Reads every record, summary and log in these files and folders. Where a process has both, its records count. */
     public static Summaries read(List<Path> paths) throws IOException {
         Map<Source, List<Path>> records = new LinkedHashMap<>();
         Map<Source, Summary> found = new LinkedHashMap<>();
+        Set<Holding> holdings = new LinkedHashSet<>();
         for (Path file : filesUnder(paths)) {
             if (RecordReader.isRecord(file)) {
                 try (var reader = new RecordReader(file)) {
@@ -62,21 +71,25 @@ public final class Summaries {
                             .add(file);
                 }
             } else if (file.toString().endsWith(SUFFIX)) {
-                readStored(file).forEach(summary -> found.put(summary.source(), summary));
+                Stored stored = readStored(file);
+                stored.summaries().forEach(summary -> found.put(summary.source(), summary));
+                holdings.addAll(stored.holdings());
+            } else if (file.toString().endsWith(Holding.LOG_SUFFIX)) {
+                holdings.addAll(Holding.readLog(file));
             }
         }
         for (var process : records.entrySet()) {
             found.put(process.getKey(), summarize(process.getKey(), process.getValue()));
         }
-        if (found.isEmpty()) {
+        if (found.isEmpty() && holdings.isEmpty()) {
             throw new IOException("found no .record or .summary file in " + paths);
         }
-        return new Summaries(List.copyOf(found.values()));
+        return new Summaries(List.copyOf(found.values()), List.copyOf(holdings));
     }
 
     public void write(Path file) throws IOException {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
-            JsonMapper.shared().writeValue(out, new Stored(VERSION, summaries));
+            JsonMapper.shared().writeValue(out, new Stored(VERSION, summaries, holdings));
         }
     }
 
@@ -88,7 +101,7 @@ public final class Summaries {
     public record Tips(List<Hash> all, List<Hash> abandoned) {}
 
     public Tips tips() {
-        Run run = new Run(summaries, FaultLog.NONE);
+        Run run = new Run(this, FaultLog.NONE);
         List<BlockName> tips = run.tipChanges().stream()
                 .map(change -> change.tip().block())
                 .filter(block -> run.ledger().find(block) != null)
@@ -105,6 +118,10 @@ public final class Summaries {
         return summaries;
     }
 
+    List<Holding> holdings() {
+        return holdings;
+    }
+
     private static List<Path> filesUnder(List<Path> paths) throws IOException {
         List<Path> files = new ArrayList<>();
         for (Path path : paths) {
@@ -118,14 +135,14 @@ public final class Summaries {
         return files.stream().distinct().toList();
     }
 
-    private static List<Summary> readStored(Path file) throws IOException {
+    private static Stored readStored(Path file) throws IOException {
         try (InputStream raw = Files.newInputStream(file);
                 InputStream in = new GZIPInputStream(raw)) {
             JsonNode tree = JsonMapper.shared().readTree(in);
             if (tree.path("version").asInt(0) != VERSION) {
                 throw new IOException(file + " is not a summary of format version " + VERSION);
             }
-            return JsonMapper.shared().treeToValue(tree, Stored.class).summaries();
+            return JsonMapper.shared().treeToValue(tree, Stored.class);
         } catch (JacksonException | ZipException e) {
             throw new IOException(file + " is damaged", e);
         }

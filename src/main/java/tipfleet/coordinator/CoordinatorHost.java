@@ -20,6 +20,7 @@ import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.protocol.leader.LivePeers;
 import tipfleet.protocol.leader.Policy;
+import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
@@ -171,6 +172,11 @@ final class CoordinatorHost {
         @Override
         public void peersChanged() {
             planner.peersChanged();
+        }
+
+        @Override
+        public void tipWasSlow(SlowTip account) {
+            LOG.info("{}", account);
         }
     }
 }

@@ -20,6 +20,7 @@ import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.LivePeers;
 import tipfleet.protocol.leader.Policy;
+import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
@@ -89,6 +90,11 @@ final class Rehearsal implements Effects {
     @Override
     public void startRound(long term, long round) {
         events.add(() -> coordinator.roundConfirmed(term, round, now));
+    }
+
+    @Override
+    public void tipWasSlow(SlowTip account) {
+        // Nobody waited for it.
     }
 
     @Override

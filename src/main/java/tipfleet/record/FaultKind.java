@@ -61,6 +61,11 @@ public enum FaultKind {
         return this == PARTITION || this == MUTE || this == DEAF || this == ISOLATE;
     }
 
+    /** Whether the node is out of the fleet: dead, leaving, paused or cut off. */
+    public boolean removes() {
+        return halts() || separates() || this == STOP;
+    }
+
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');

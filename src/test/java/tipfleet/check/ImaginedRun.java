@@ -4,7 +4,10 @@ import static tipfleet.check.Times.MILLISECOND;
 import static tipfleet.check.Times.SECOND;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -38,11 +41,18 @@ final class ImaginedRun {
         Reply reply(int replica, double second);
     }
 
+    /** The second at which a replica holds a block that was published at some second. */
+    interface Imports {
+        double heldAt(int replica, double published);
+    }
+
     private final Path directory;
     private final List<String> faults = new ArrayList<>();
     private String tipRead = "lease";
     private long secondHostAhead;
     private long clockError;
+    private Imports imports;
+    private Period quiet = new Period(0, 0);
     private int blocksAccepted = Integer.MAX_VALUE;
     private UnaryOperator<Attempt> adjust = UnaryOperator.identity();
 
@@ -70,6 +80,18 @@ final class ImaginedRun {
 
     ImaginedRun acceptingOnly(int blocks) {
         blocksAccepted = blocks;
+        return this;
+    }
+
+    /** The replicas keep logs. They hold each block at the given second, which may be infinite. */
+    ImaginedRun withLogs(Imports imports) {
+        this.imports = imports;
+        return this;
+    }
+
+    /** The blocks that were due between these seconds are published together, at the end of that time. */
+    ImaginedRun quietBetween(double from, double to) {
+        quiet = new Period(Math.round(from * SECOND), Math.round(to * SECOND));
         return this;
     }
 
@@ -110,7 +132,7 @@ final class ImaginedRun {
                 Hash parent = name(block == FORK ? FORK_PARENT : block - 1).hash();
                 for (Publication.Stage stage : Publication.Stage.values()) {
                     if (stage == Publication.Stage.OFFERED || block < blocksAccepted) {
-                        first.write(new Publication(name(block), parent, stage, START + block * INTERVAL));
+                        first.write(new Publication(name(block), parent, stage, START + publishedAt(block)));
                     }
                 }
             }
@@ -133,6 +155,26 @@ final class ImaginedRun {
                 (turn % 2 == 0 ? first : second).write(adjust.apply(attempt));
             }
         }
+        for (int replica = 0; imports != null && replica < REPLICAS; replica++) {
+            writeLog(replica);
+        }
+    }
+
+    private void writeLog(int replica) throws IOException {
+        List<String> lines = new ArrayList<>(List.of("2027-01-15T08:00:00.000Z INFO SessionHost - replica-0: serving"));
+        for (int block = 0; block * INTERVAL < LENGTH; block++) {
+            double second = imports.heldAt(replica, (double) publishedAt(block) / SECOND);
+            if (Double.isFinite(second)) {
+                Instant since = Instant.EPOCH.plus(START + Math.round(second * SECOND), ChronoUnit.MICROS);
+                lines.add("%s INFO ProgressReport - replica-%d: holds %d:%s since %1$s"
+                        .formatted(since, replica, name(block).height(), name(block).hash()));
+            }
+        }
+        Files.write(directory.resolve("replica-" + replica + ".log"), lines);
+    }
+
+    private long publishedAt(int block) {
+        return quiet.contains(block * INTERVAL) ? quiet.end() - MILLISECOND + block : block * INTERVAL;
     }
 
     private static BlockName name(int block) {

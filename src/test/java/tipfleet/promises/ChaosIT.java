@@ -50,7 +50,7 @@ class ChaosIT {
                 "--power-loss=" + Sandbox.isRoot());
 
         assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
-        assertThat(chaos.out()).doesNotContain("UNTESTED");
+        assertThat(chaos.out()).doesNotContain("UNTESTED").contains("by the logs of 3 replicas");
         assertThat(run.resolve("timeline.html")).content().contains(" 7 nodes: serving");
         Launcher.Result again = Launcher.run("check", run.resolve("record"));
         assertThat(again.status()).isZero();

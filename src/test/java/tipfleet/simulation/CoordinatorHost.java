@@ -1,8 +1,11 @@
 package tipfleet.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
+import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
@@ -10,6 +13,7 @@ import tipfleet.protocol.message.ToReplica;
 /** One start of a coordinator node. */
 final class CoordinatorHost extends Host implements Effects {
     final Coordinator coordinator;
+    final List<SlowTip> slowTips = new ArrayList<>();
     private final RaftModel raft;
     private final Network network;
     private int applied;
@@ -99,6 +103,12 @@ final class CoordinatorHost extends Host implements Effects {
     @Override
     public void peersChanged() {
         // Block transfer is modelled as a delay, so nobody needs sources.
+    }
+
+    @Override
+    public void tipWasSlow(SlowTip account) {
+        scheduler.trace(account::toString);
+        slowTips.add(account);
     }
 
     void startTiming() {

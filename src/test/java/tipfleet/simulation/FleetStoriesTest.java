@@ -60,6 +60,24 @@ class FleetStoriesTest {
     }
 
     @Test
+    void leaderAccountsForEachSlowTipAndNoOther() {
+        start(4, ReadMode.LEASE);
+        world.publish(3);
+        world.replicas.subList(0, 2).forEach(replica -> replica.importer.stall());
+        world.importTime = (replica, block) -> SECOND;
+
+        BlockInfo block = world.ledger.extend();
+        world.scheduler.runFor(3 * SECOND);
+
+        assertThat(world.raft.leader().slowTips)
+                .singleElement()
+                .asString()
+                .matches("the tip waited 26\\d\\d ms for " + block
+                        + ": copies 10\\d\\d ms, stragglers 1600 ms, handover \\d+ ms;"
+                        + " went on without replica-\\d \\(benched\\), replica-\\d \\(benched\\)");
+    }
+
+    @Test
     void benchingNeverHalvesTheFleetTwice() {
         start(8, ReadMode.LEASE);
         world.replicas.subList(0, 4).forEach(replica -> replica.importer.stall());

@@ -44,6 +44,12 @@ enum PlantedBug {
             new Edit("protocol.Timing", "LEASE = 1_200", "LEASE = 1_500"),
             new Edit("protocol.Timing", "SILENCE = 3 * RENEWAL_INTERVAL", "SILENCE = LEASE + RENEWAL_INTERVAL")),
     NEW_LEADER_RESTARTS_THE_LONG_GRACE(leader("Stragglers", "Math.min(pace, inheritedHead)", "0")),
+    FORK_RESTARTS_THE_WAIT_FOR_A_LOWER_BRANCH(
+            ForkTrial.class,
+            List.of(leader(
+                    "Replay",
+                    "before.successors().isEmpty() ? now",
+                    "before.headBranch().containsAll(before.tipBranch()) ? now"))),
     CACHED_TIP(
             replica("Reads", "mode == ReadMode.LEASE", "true"),
             replica(
@@ -110,6 +116,7 @@ enum PlantedBug {
                     DEAF_REPLICA_RENEWS_FOR_EVER,
                     SILENCE_LOGGED_ONLY_WHEN_A_LONG_LEASE_ENDS,
                     NEW_LEADER_RESTARTS_THE_LONG_GRACE,
+                    FORK_RESTARTS_THE_WAIT_FOR_A_LOWER_BRANCH,
                     REFUSING_EVERYTHING -> "P4";
             case HOLDING_BEFORE_FSYNC, DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN, DISCARDING_ABANDONED_TIPS -> "P5";
             default -> "P2";

@@ -142,6 +142,11 @@ final class Promises {
                 .orElse(Timing.NEVER);
     }
 
+    /** The epoch of the newest tip that has been answered from. */
+    long newestEpoch() {
+        return uses.lastKey();
+    }
+
     long halfHeldAt(BlockInfo block) {
         return halfHeldAt.getOrDefault(block, Timing.NEVER);
     }

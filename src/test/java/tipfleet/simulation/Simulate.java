@@ -3,6 +3,7 @@ package tipfleet.simulation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,21 @@ public final class Simulate {
                 "%d of %d seeds broke a promise. In the others, failed replicas held the tip for at most %d ms.%n",
                 failures.size(), count, longestHold.get() / Timing.MILLISECOND);
         return failures.isEmpty() ? 0 : 1;
+    }
+
+    @Command(description = "Times the tip's standstills when faults, slow imports and bursts of forks coincide.")
+    void forks(@Parameters(paramLabel = "COUNT", defaultValue = "2000") long count) {
+        LongAccumulator longest = new LongAccumulator(Math::max, 0);
+        List<String> failures = LongStream.range(0, count)
+                .parallel()
+                .mapToObj(seed -> Violation.of(() -> longest.accumulate(ForkTrial.run(seed)))
+                        .map(what -> what + " in seed " + seed))
+                .flatMap(Optional::stream)
+                .toList();
+        failures.stream().sorted(Comparator.reverseOrder()).limit(10).forEach(System.out::println);
+        System.out.printf(
+                "%d of %d seeds broke a promise. In the others, the tip stood still for at most %d ms.%n",
+                failures.size(), count, longest.get() / Timing.MILLISECOND);
     }
 
     @Command(description = "Prints every message, fault and commit of one seed.")

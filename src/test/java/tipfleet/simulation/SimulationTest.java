@@ -3,7 +3,9 @@ package tipfleet.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,6 +26,12 @@ class SimulationTest {
 
         assertThat(new Scenario(world).run()).isPositive();
         assertThat(new LargeFleetRun().apply(1)).isEmpty();
+    }
+
+    @Test
+    void theLeadersWaitsDoNotAddUpWhenForksBurstAndImportsAreSlow() {
+        assertThat(LongStream.range(0, 500).parallel().mapToObj(new ForkTrial()).flatMap(Optional::stream))
+                .isEmpty();
     }
 
     @Test

@@ -52,7 +52,7 @@ public final class Coordinator {
             leader.committed(command, outcome, now);
             feeds.committed(term, command, outcome, log.chain(), leader.tipStartsIn(now));
         } else if (log.state().term() == term) {
-            leader = new Leader(term, election.at(), policy, log, effects, now);
+            leader = new Leader(term, election.at(), policy, log, effects);
             replicaLinks.announceToAll(term, now);
             feeds.announce(term);
         }

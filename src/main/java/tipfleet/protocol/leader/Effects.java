@@ -15,4 +15,7 @@ public interface Effects {
 
     /** {@link Coordinator#livePeers} has changed. The host may gather several of these before it plans sources. */
     void peersChanged();
+
+    /** For the operator: the tip has moved after a long wait. */
+    void tipWasSlow(SlowTip account);
 }

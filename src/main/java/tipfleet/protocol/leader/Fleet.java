@@ -29,14 +29,15 @@ final class Fleet {
 
     private final Replay log;
     private final RosterLog rosterLog;
+    private final Standstill standstill;
     private final Effects effects;
     private final Census census;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private long nextSweepAt;
     private long benchings;
 
-    Fleet(long electedAt, Policy policy, Replay log, RosterLog rosterLog, Effects effects) {
-
+    Fleet(long electedAt, Policy policy, Replay log, RosterLog rosterLog, Standstill standstill, Effects effects) {
+        this.standstill = standstill;
         this.log = log;
         this.rosterLog = rosterLog;
         this.effects = effects;
@@ -181,7 +182,11 @@ final class Fleet {
 
     private void move(Member member, ReplicaState state) {
         if (member.state != state) {
+            boolean served = member.state == SERVING;
             member.state = state;
+            if (served) {
+                standstill.stoppedServing(member);
+            }
             census.recount(member, log.chain().lastFork());
             rosterLog.changed(member);
             effects.peersChanged();

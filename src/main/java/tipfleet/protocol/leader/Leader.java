@@ -2,6 +2,7 @@ package tipfleet.protocol.leader;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Registered;
 import tipfleet.chain.Sources;
@@ -21,7 +22,10 @@ final class Leader {
     /** A branch that is lower than the tip is taken to be complete when no block has followed for this long. */
     private static final long FORK_QUIET = 750 * Timing.MILLISECOND;
 
-    /** The tip goes to a lower branch this long after the fork at the latest, which is inside P4's 3 s. */
+    /**
+     * The tip goes to a lower branch once it has stood still for this long, which is inside P4's 3 s. Counted from the
+     * fork, it would add to whatever the tip had been waiting for until then.
+     */
     private static final long FORK_PATIENCE = 2_500 * Timing.MILLISECOND;
 
     private final long term;
@@ -32,22 +36,21 @@ final class Leader {
     private final Stragglers stragglers;
     private final Grants grants;
     private final Handover handover;
+    private final Standstill standstill = new Standstill();
 
     private List<Registered> successors;
-    private long behindSince;
     private long nextTipAt = Timing.NEVER;
 
-    Leader(long term, long electedAt, Policy policy, Replay log, Effects effects, long now) {
+    Leader(long term, long electedAt, Policy policy, Replay log, Effects effects) {
         this.term = term;
         this.log = log;
         this.effects = effects;
         rosterLog = new RosterLog(term, effects);
-        fleet = new Fleet(electedAt, policy, log, rosterLog, effects);
+        fleet = new Fleet(electedAt, policy, log, rosterLog, standstill, effects);
         stragglers = new Stragglers(policy, log, fleet);
         grants = new Grants(term, log, effects);
         handover = new Handover(term, policy, log, fleet, grants, effects);
         successors = log.chain().successors();
-        behindSince = now;
     }
 
     void renewed(Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
@@ -121,6 +124,7 @@ final class Leader {
             handover.cancel(now);
         }
         nextTipAt = now >= readyAt ? Timing.NEVER : readyAt;
+        standstill.waitingFor(waitingFor(next, now), now);
     }
 
     long nextDeadline() {
@@ -159,8 +163,8 @@ final class Leader {
     }
 
     FleetStatus.Leading report(long now) {
-        long waiting = successors.isEmpty() ? 0 : now - behindSince;
-        return new FleetStatus.Leading(term, waitingFor(now), waiting, fleet.benchings(), handover.slides());
+        long waiting = successors.isEmpty() ? 0 : now - log.behindSince();
+        return new FleetStatus.Leading(term, waitingFor(nextTip(), now), waiting, fleet.benchings(), handover.slides());
     }
 
     private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
@@ -182,7 +186,6 @@ final class Leader {
     }
 
     private void blockRegistered(long now) {
-        behindSince = successors.isEmpty() ? now : behindSince;
         if (log.chain().lastFork() == log.chain().version()) {
             fleet.forked();
         }
@@ -190,7 +193,7 @@ final class Leader {
     }
 
     private void tipMoved(long now) {
-        behindSince = now;
+        standstill.end(Objects.requireNonNull(log.chain().tip()).block(), now).ifPresent(effects::tipWasSlow);
         fleet.tipMoved(now);
         chainChanged(now);
     }
@@ -225,11 +228,10 @@ final class Leader {
             return Timing.LONG_AGO;
         }
         long quietAt = next.equals(successors.getLast()) ? log.registeredAt() + FORK_QUIET : Timing.NEVER;
-        return Math.min(quietAt, log.tipAbandonedAt() + FORK_PATIENCE);
+        return Math.min(quietAt, log.behindSince() + FORK_PATIENCE);
     }
 
-    private Wait waitingFor(long now) {
-        Registered next = nextTip();
+    private Wait waitingFor(@Nullable Registered next, long now) {
         if (successors.isEmpty()) {
             return Wait.NOTHING;
         } else if (next != null) {

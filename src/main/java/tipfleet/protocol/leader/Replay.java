@@ -31,7 +31,7 @@ final class Replay {
     private long tipStartsBy = Timing.LONG_AGO;
     private long unknownLeasesEnd = Timing.LONG_AGO;
     private long registeredAt = Timing.LONG_AGO;
-    private long tipAbandonedAt = Timing.LONG_AGO;
+    private long behindSince = Timing.LONG_AGO;
 
     Outcome apply(Command command, long now) {
         Chain before = chain();
@@ -42,9 +42,10 @@ final class Replay {
                 chainBeforeTip = before;
                 tipOrder = chain().tipOrder();
                 tipStartsBy = now + Timing.atMost(move.startsInNanos());
+                behindSince = now;
             } else {
                 registeredAt = now;
-                tipAbandonedAt = headExtendsTip(before) ? now : tipAbandonedAt;
+                behindSince = before.successors().isEmpty() ? now : behindSince;
             }
         } else if (outcome instanceof Outcome.Applied && command instanceof Command.ChangeRoster batch) {
             lingeringLeases.values().removeIf(end -> end <= now);
@@ -63,6 +64,7 @@ final class Replay {
         chainBeforeTip = chain();
         tipOrder = chain().tipOrder();
         tipStartsBy = now + Timing.atMost(Timing.MAX_HANDOVER_LEAD);
+        behindSince = now;
         unknownLeasesEnd = now + Timing.atMost(Timing.LEASE);
     }
 
@@ -103,9 +105,9 @@ final class Replay {
         return registeredAt;
     }
 
-    /** If the head's branch does not contain the tip: since when. */
-    long tipAbandonedAt() {
-        return tipAbandonedAt;
+    /** If the tip has successors: since when it has had some without moving. Neither a fork nor an election resets it. */
+    long behindSince() {
+        return behindSince;
     }
 
     /** The events that a copy at this version lacks, or null if it lacks none or they are forgotten. */
@@ -116,10 +118,6 @@ final class Replay {
                 ? null
                 : new ChainUpdate.Events(
                         version, recentEvents.subList(recentEvents.size() - (int) missing, recentEvents.size()));
-    }
-
-    private boolean headExtendsTip(Chain chain) {
-        return chain.headBranch().stream().anyMatch(entry -> entry.order() == tipOrder);
     }
 
     private void remember(ChainEvent event) {
