@@ -46,4 +46,4 @@ A fork of depth 6 arrives one block at a time. Moving to its first block at once
 most of which come back. The tip waits until the branch is as high, or has been quiet for 0.75 s, or 2.5 s have
 passed. The 2.5 s count from the fork's registration, on every coordinator node. Counted from when the block is held,
 they would add to a straggler's grace and an election, and pass P4's deadline. The 0.75 s is a guess at one large
-block's encoding, and was not tuned.
+block's encoding, and was not tuned. The fork was still too late a start: see [judging-p4.md](judging-p4.md).

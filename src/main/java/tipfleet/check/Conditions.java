@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.record.Fault;
 import tipfleet.record.FaultKind;
@@ -62,7 +62,8 @@ final class Conditions {
     /** The replicas that were dead, paused or cut off at some time in this period, or were not yet back from it. */
     Set<String> replicasAbsentIn(Period period) {
         return impairments.stream()
-                .filter(impairment -> impairment.kind().removes() && impairment.period().overlaps(period))
+                .filter(impairment ->
+                        impairment.kind().removes() && impairment.period().overlaps(period))
                 .map(Impairment::node)
                 .filter(node -> NodeRole.of(node) == NodeRole.REPLICA)
                 .collect(Collectors.toSet());
@@ -70,11 +71,14 @@ final class Conditions {
 
     /** A process reads the wall clock once, so a step spoils its times only if it starts afterwards. */
     boolean mayHaveStartedWithWrongClock(String node) {
-        List<Fault> own = log.faults().stream().filter(fault -> fault.nodes().contains(node)).toList();
+        List<Fault> own = log.faults().stream()
+                .filter(fault -> fault.nodes().contains(node))
+                .toList();
         return own.stream()
                 .filter(step -> step.kind() == FaultKind.CLOCK_STEP)
                 .anyMatch(step -> own.stream()
-                        .anyMatch(fault -> fault.kind().endsProcess() && fault.endMicros(node) >= step.startMicros() - Limits.RETURN));
+                        .anyMatch(fault -> fault.kind().endsProcess()
+                                && fault.endMicros(node) >= step.startMicros() - Limits.RETURN));
     }
 
     /** When the replica certainly could reach no quorum of the coordinator. */

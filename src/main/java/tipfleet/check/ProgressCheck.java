@@ -165,7 +165,8 @@ final class ProgressCheck {
                 .orElseThrow();
         if (run.seenOrEnd(newest) > catchUpBy + run.clockSlack()) {
             violations.add(
-                    "%s: the tip took %s to reach %s", subject, Times.span(run.seenOrEnd(newest) - start), newest.name());
+                    "%s: the tip took %s to reach %s",
+                    subject, Times.span(run.seenOrEnd(newest) - start), newest.name());
         }
     }
 

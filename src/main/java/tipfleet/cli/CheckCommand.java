@@ -26,7 +26,8 @@ final class CheckCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
             paramLabel = "PATH",
-            description = "Records and summaries of the clients and the publisher, and the replicas' *.log files, or folders that hold them.")
+            description =
+                    "Records and summaries of the clients and the publisher, and the replicas' *.log files, or folders that hold them.")
     private List<Path> paths;
 
     @Option(

@@ -12,10 +12,12 @@ final class ProgressReport {
     private static final Logger LOG = LoggerFactory.getLogger(ProgressReport.class);
 
     private final ImportLog log;
+    private final HeldLog held;
     private volatile Importer.Progress latest = Importer.Progress.NONE;
 
     ProgressReport(String id, PrometheusRegistry registry) {
         log = new ImportLog(line -> LOG.info("{}: {}", id, line), System.nanoTime());
+        held = new HeldLog(id);
         Metrics.gauge(registry, "tipfleet_replica_tip_height", "The height of the last tip heard of.", this::height);
         Metrics.gauge(
                 registry,
@@ -44,6 +46,7 @@ final class ProgressReport {
     String update(Importer.Progress progress) {
         latest = progress;
         log.update(progress, System.nanoTime());
+        held.update(progress);
         return progress.status();
     }
 

@@ -166,8 +166,12 @@ final class ImaginedRun {
             double second = imports.heldAt(replica, (double) publishedAt(block) / SECOND);
             if (Double.isFinite(second)) {
                 Instant since = Instant.EPOCH.plus(START + Math.round(second * SECOND), ChronoUnit.MICROS);
-                lines.add("%s INFO ProgressReport - replica-%d: holds %d:%s since %1$s"
-                        .formatted(since, replica, name(block).height(), name(block).hash()));
+                lines.add("%s INFO HeldLog - replica-%d: holds %d:%s since %1$s"
+                        .formatted(
+                                since,
+                                replica,
+                                name(block).height(),
+                                name(block).hash()));
             }
         }
         Files.write(directory.resolve("replica-" + replica + ".log"), lines);

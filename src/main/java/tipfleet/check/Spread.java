@@ -1,0 +1,84 @@
+package tipfleet.check;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import tipfleet.check.LedgerHistory.Published;
+import tipfleet.record.Fault;
+import tipfleet.record.Holding;
+
+/**
+ * When the live replicas came to hold each block, or a newer one, by their own logs. The leader has no say in it. A
+ * replica without a usable log is taken to need {@link Limits#IMPORT}.
+ */
+final class Spread {
+    /**
+     * Either moment may be {@link Fault#NEVER}.
+     *
+     * @param most from when the block has enough copies, and it is no longer true that most live replicas lack it
+     * @param all from when every live replica holds it
+     */
+    record Held(long most, long all) {}
+
+    private final Run run;
+    private final Conditions conditions;
+    private final ToLongFunction<Published> arrival;
+    private final Map<String, long[]> heldSinceByOrder = new HashMap<>();
+    private final Map<Published, Held> known = new HashMap<>();
+
+    Spread(Run run, Conditions conditions, ToLongFunction<Published> arrival) {
+        this.run = run;
+        this.conditions = conditions;
+        this.arrival = arrival;
+        int blocks = run.ledger().blocks().size();
+        for (Holding holding : run.holdings()) {
+            int order = run.ledger().order(holding.block());
+            if (order >= 0) {
+                long[] since = heldSinceByOrder.computeIfAbsent(holding.replica(), _ -> never(blocks));
+                since[order] = Math.min(since[order], holding.sinceMicros());
+            }
+        }
+        heldSinceByOrder.keySet().removeIf(conditions::mayHaveStartedWithWrongClock);
+        for (long[] since : heldSinceByOrder.values()) {
+            for (int order = blocks - 2; order >= 0; order--) {
+                since[order] = Math.min(since[order], since[order + 1]);
+            }
+        }
+    }
+
+    /** How many replicas' logs are used. */
+    int witnesses() {
+        return heldSinceByOrder.size();
+    }
+
+    Held of(Published block) {
+        return known.computeIfAbsent(block, this::count);
+    }
+
+    private Held count(Published block) {
+        var absent = conditions.replicasAbsentIn(new Period(block.offered(), run.reached(block)));
+        long absentUnlogged =
+                absent.stream().filter(id -> !heldSinceByOrder.containsKey(id)).count();
+        long unlogged = Math.max(0, run.log().replicas() - witnesses() - absentUnlogged);
+        long[] times = LongStream.concat(
+                        heldSinceByOrder.entrySet().stream()
+                                .filter(replica -> !absent.contains(replica.getKey()))
+                                .mapToLong(replica -> replica.getValue()[block.order()]),
+                        LongStream.range(0, unlogged).map(_ -> arrival.applyAsLong(block) + Limits.IMPORT))
+                .sorted()
+                .toArray();
+        int copies = Math.min(Limits.DURABLE_COPIES, Math.max(run.log().replicas(), witnesses()));
+        int enough = Math.max(copies, Math.ceilDiv(times.length, 2));
+        return enough > times.length
+                ? new Held(Fault.NEVER, Fault.NEVER)
+                : new Held(times[enough - 1], times[times.length - 1]);
+    }
+
+    private static long[] never(int length) {
+        long[] times = new long[length];
+        Arrays.fill(times, Fault.NEVER);
+        return times;
+    }
+}

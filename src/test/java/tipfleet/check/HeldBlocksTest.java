@@ -1,0 +1,161 @@
+package tipfleet.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.check.ImaginedRun.between;
+import static tipfleet.check.ImaginedRun.rightAnswer;
+import static tipfleet.check.Verdict.Promise.P4;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.check.ImaginedRun.Imports;
+import tipfleet.record.FaultLogParser;
+import tipfleet.record.Reply;
+
+/** P4 with the replicas' logs: they excuse the time in which most lacked a block, and nothing else. */
+class HeldBlocksTest {
+    private static final double NEVER = Double.POSITIVE_INFINITY;
+    private static final Imports QUICK = (_, published) -> published + 0.05;
+
+    @TempDir
+    Path directory;
+
+    private int runs;
+
+    @Test
+    void aBurstThatMostReplicasLackExcusesTheTip() throws IOException {
+        assertBroken(heldUntil(25.7, killed()), "the tip was held for 5.70 s");
+        assertKept(heldUntil(25.7, killed().withLogs(slowUntil(25.5, 0, 2, 3))));
+    }
+
+    @Test
+    void theExcuseEndsWhenTheLiveReplicasHoldTheBlock() throws IOException {
+        assertKept(heldUntil(25.4, killed().withLogs(slowUntil(24.5, 0, 2, 3))));
+        assertBroken(heldUntil(25.6, killed().withLogs(slowUntil(24.5, 0, 2, 3))), "the tip was held for 5.60 s");
+    }
+
+    @Test
+    void aSlowHalfIsNoExcuse() throws IOException {
+        assertKept(heldUntil(23.2, killed().withLogs(slowUntil(30, 0, 2))));
+        assertBroken(heldUntil(23.4, killed().withLogs(slowUntil(30, 0, 2))), "the tip was held for 3.40 s");
+    }
+
+    @Test
+    void aDeadReplicaGetsThreeSecondsAndNoMoreWhenImportsAreQuick() throws IOException {
+        assertKept(heldUntil(22.9, killed().withLogs(QUICK)));
+        assertBroken(heldUntil(23.1, killed().withLogs(QUICK)), "the tip was held for 3.10 s");
+    }
+
+    @Test
+    void losingTheLeaderTooIsNoExcuse() throws IOException {
+        ImaginedRun run = killed().at(21.3, "kill coordinator-0").at(30, "heal coordinator-0");
+
+        assertBroken(heldUntil(23.1, run.withLogs(QUICK)), "the tip was held for 3.10 s");
+    }
+
+    @Test
+    void aSlowLedgerNoLongerHidesAHeldTip() throws IOException {
+        assertKept(heldUntil(23.8, killed().quietBetween(20, 22)));
+        assertBroken(heldUntil(23.8, killed().quietBetween(20, 22).withLogs(QUICK)), "the tip was held for 3.80 s");
+    }
+
+    @Test
+    void aStuckReplicaGetsThreeSecondsFromWhenMostHoldTheBlock() throws IOException {
+        Imports imports = (replica, published) ->
+                replica == 1 && published > 20 ? NEVER : slowUntil(22, 0, 2, 3).heldAt(replica, published);
+
+        assertKept(heldUntil(24.9, run().at(20, "stall replica-1").withLogs(imports)));
+        assertBroken(heldUntil(25.1, run().at(20, "stall replica-1").withLogs(imports)), "the tip was held for 3.10 s");
+    }
+
+    @Test
+    void aTipThatIsLetGoMustAlsoCatchUp() throws IOException {
+        Report report = killed().withLogs(QUICK)
+                .check((replica, s) -> replica == 1 && s >= 20
+                        ? Reply.None.CONNECTION_FAILED
+                        : rightAnswer(between(s, 20, 27) ? Math.max(20, s - 1.5) : s));
+
+        assertBroken(report, "to reach");
+    }
+
+    @Test
+    void withoutAnyFaultTheTipGetsThreeSecondsToo() throws IOException {
+        ImaginedRun.Fleet held = (_, s) -> rightAnswer(between(s, 20, 24) ? 20 : s);
+
+        assertThat(run().check(held).anyBroken()).isFalse();
+        assertBroken(run().withLogs(QUICK).check(held), "the tip waited 3.95 s");
+    }
+
+    @Test
+    void aForkDoesNotRestartTheClock() throws IOException {
+        ImaginedRun run = run().at(8, "stall replica-1").withLogs(QUICK);
+
+        Report report = run.check((_, s) -> rightAnswer(between(s, 8, 12) ? 8 : s));
+
+        assertBroken(report, "stall replica-1: the tip was held");
+    }
+
+    @Test
+    void blocksThatNeverSpreadAreNoExcuseForEver() throws IOException {
+        assertBroken(heldUntil(40, killed().withLogs(slowUntil(39.9, 0, 2, 3, 4))), "the tip stood still");
+    }
+
+    @Test
+    void missingLogsExcuseNoMoreThanHavingNone() throws IOException {
+        Imports oneLog = (replica, published) -> replica == 0 ? slowUntil(30, 0).heldAt(0, published) : NEVER;
+
+        assertBroken(heldUntil(25.7, killed().withLogs(oneLog)), "the tip was held for 5.70 s");
+    }
+
+    @Test
+    void aReplicaThatStartedUnderASteppedClockIsNoWitness() throws IOException {
+        ImaginedRun run =
+                killed().at(2, "clock-step replica-0").at(3, "kill replica-0").at(4, "heal replica-0");
+
+        assertThat(heldUntil(21, run.withLogs(QUICK)).toString()).contains("by the logs of 4 replicas");
+    }
+
+    @Test
+    void aSummaryCarriesTheLogs() throws IOException {
+        ImaginedRun run = killed().withLogs(slowUntil(25.5, 0, 2, 3));
+        Report direct = heldUntil(25.7, run);
+
+        Path summary = Files.createDirectory(directory.resolve("fetched")).resolve("all" + Summaries.SUFFIX);
+        Summaries.read(List.of(directory)).write(summary);
+
+        assertThat(new Report(Summaries.read(List.of(summary)), FaultLogParser.parse(run.faultLog())))
+                .hasToString(direct.toString());
+    }
+
+    /** These replicas get no block from second 20 until the given one. */
+    private static Imports slowUntil(double second, Integer... replicas) {
+        return (replica, published) -> Math.max(
+                QUICK.heldAt(replica, published), List.of(replicas).contains(replica) && published >= 20 ? second : 0);
+    }
+
+    private ImaginedRun run() {
+        return new ImaginedRun(directory.resolve("run-" + runs++));
+    }
+
+    private ImaginedRun killed() {
+        return run().at(20, "kill replica-1");
+    }
+
+    private static Report heldUntil(double second, ImaginedRun run) throws IOException {
+        return run.check((replica, s) ->
+                replica == 1 && s >= 20 ? Reply.None.CONNECTION_FAILED : rightAnswer(between(s, 20, second) ? 20 : s));
+    }
+
+    private static void assertBroken(Report report, String evidence) {
+        assertThat(report.with(Verdict.Status.BROKEN)).as(report.toString()).containsExactly(P4);
+        assertThat(report.toString()).contains(evidence);
+    }
+
+    private static void assertKept(Report report) {
+        assertThat(report.anyBroken()).as(report.toString()).isFalse();
+        assertThat(report.with(Verdict.Status.KEPT)).contains(P4);
+    }
+}
