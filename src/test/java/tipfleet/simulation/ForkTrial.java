@@ -33,9 +33,9 @@ final class ForkTrial implements LongFunction<Optional<String>> {
         Faults faults = new Faults(world);
         world.publish(7);
 
-        long usual = scheduler.pick(List.of(50, 400, 900));
-        long slowest = scheduler.pick(List.of(usual, 3 * usual));
-        world.importTime = (replica, _) -> scheduler.millis(usual / 2, replica == 1 ? slowest : usual);
+        int usual = scheduler.pick(List.of(50, 400, 900));
+        int slowest = scheduler.pick(List.of(usual, 3 * usual));
+        world.importTime = (replica, _) -> scheduler.millis(usual / 2.0, replica == 1 ? slowest : usual);
         ReplicaHost victim = world.replicas.getFirst();
         if (scheduler.chance(0.3)) {
             victim.importer.stall();
