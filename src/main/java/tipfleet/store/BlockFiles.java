@@ -1,8 +1,6 @@
 package tipfleet.store;
 
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -113,7 +111,7 @@ final class BlockFiles implements AutoCloseable {
         try {
             BlockFile.verify(folder.block(block.hash()), block);
         } catch (IOException e) {
-            if (!isDamage(e)) {
+            if (!DamagedDataException.isDamage(e)) {
                 throw e;
             }
             markDamaged(block, e);
@@ -129,7 +127,7 @@ final class BlockFiles implements AutoCloseable {
 
     /** Records a failed read, and returns what the reader should throw. */
     DamagedDataException failed(BlockInfo block, IOException cause) {
-        if (isDamage(cause)) {
+        if (DamagedDataException.isDamage(cause)) {
             markDamaged(block, cause);
         }
         return new DamagedDataException("cannot read block " + block + ": " + cause, cause);
@@ -182,11 +180,5 @@ final class BlockFiles implements AutoCloseable {
             LOG.warn("the file of block {} is damaged and must be fetched again: {}", block, cause.toString());
             onDamage.run();
         }
-    }
-
-    /** An interrupt, or a failure to open such as too many open files, says nothing about the bytes. */
-    private static boolean isDamage(IOException failure) {
-        return failure instanceof NoSuchFileException
-                || !(failure instanceof FileSystemException || failure instanceof ClosedChannelException);
     }
 }

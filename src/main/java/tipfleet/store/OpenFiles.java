@@ -9,49 +9,49 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import tipfleet.ledger.Hash;
 
 /**
- * A bounded set of open block files. Any of them may be closed at any moment, and a reader then opens it again, so
+ * A bounded set of open files. Any of them may be closed at any moment, and a reader then opens it again, so
  * nobody counts references. The one opened longest ago goes first: opening a busy file again costs only microseconds.
  */
-final class OpenFiles implements AutoCloseable {
-    private final Opener opener;
+final class OpenFiles<K> implements AutoCloseable {
+    private final Opener<K> opener;
     private final int limit;
 
     /** Whoever takes a file out of this map closes it. */
-    private final Map<Hash, OpenFile> files = new ConcurrentHashMap<>();
+    private final Map<K, OpenFile> files = new ConcurrentHashMap<>();
 
-    private final Queue<Map.Entry<Hash, OpenFile>> byAge = new ConcurrentLinkedQueue<>();
+    private final Queue<Map.Entry<K, OpenFile>> byAge = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queued = new AtomicInteger();
+    private volatile boolean closed;
 
-    OpenFiles(Opener opener, int limit) {
+    OpenFiles(Opener<K> opener, int limit) {
         this.opener = opener;
         this.limit = limit;
     }
 
     @FunctionalInterface
-    interface Opener {
-        OpenFile open(Hash block) throws IOException;
+    interface Opener<K> {
+        OpenFile open(K name) throws IOException;
     }
 
-    void read(Hash block, long position, byte[] into) throws IOException {
+    void read(K name, long position, byte[] into) throws IOException {
         while (true) {
-            OpenFile file = get(block);
+            OpenFile file = get(name);
             try {
                 file.read(position, into);
                 return;
             } catch (ClosedByInterruptException e) {
                 throw e;
             } catch (ClosedChannelException e) {
-                drop(block, file);
+                drop(name, file);
             }
         }
     }
 
-    /** Makes the next read open the block's path again. Call it after replacing or deleting the file. */
-    void forget(Hash block) throws IOException {
-        OpenFile file = files.remove(block);
+    /** Makes the next read open the file's path again. Call it after replacing or deleting the file. */
+    void forget(K name) throws IOException {
+        OpenFile file = files.remove(name);
         if (file != null) {
             file.close();
         }
@@ -59,23 +59,28 @@ final class OpenFiles implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (Hash block : files.keySet()) {
-            forget(block);
+        closed = true;
+        for (K name : files.keySet()) {
+            forget(name);
         }
     }
 
-    private OpenFile get(Hash block) throws IOException {
-        OpenFile file = files.get(block);
+    private OpenFile get(K name) throws IOException {
+        OpenFile file = files.get(name);
         if (file != null) {
             return file;
         }
         try {
             // Opening inside the map's lock orders it against forget, so a replaced file is never cached.
-            file = files.computeIfAbsent(block, this::open);
+            file = files.computeIfAbsent(name, this::open);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
-        Map.Entry<Hash, OpenFile> oldest = queued.get() > limit ? byAge.poll() : null;
+        if (closed) {
+            drop(name, file);
+            throw new ClosedChannelException();
+        }
+        Map.Entry<K, OpenFile> oldest = queued.get() > limit ? byAge.poll() : null;
         if (oldest != null) {
             queued.decrementAndGet();
             drop(oldest.getKey(), oldest.getValue());
@@ -83,10 +88,10 @@ final class OpenFiles implements AutoCloseable {
         return file;
     }
 
-    private OpenFile open(Hash block) {
+    private OpenFile open(K name) {
         try {
-            OpenFile file = opener.open(block);
-            byAge.add(Map.entry(block, file));
+            OpenFile file = opener.open(name);
+            byAge.add(Map.entry(name, file));
             queued.incrementAndGet();
             return file;
         } catch (IOException e) {
@@ -94,8 +99,8 @@ final class OpenFiles implements AutoCloseable {
         }
     }
 
-    private void drop(Hash block, OpenFile file) throws IOException {
-        if (files.remove(block, file)) {
+    private void drop(K name, OpenFile file) throws IOException {
+        if (files.remove(name, file)) {
             file.close();
         }
     }
