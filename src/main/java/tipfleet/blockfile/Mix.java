@@ -1,11 +1,11 @@
 package tipfleet.blockfile;
 
 /** The 64-bit finalizer of MurmurHash3. Part of the file format: filters and checksums depend on it. */
-public final class Mix {
+final class Mix {
     private Mix() {}
 
     /** Folds one word into a running value. Each input bit flips each output bit about half the time. */
-    public static long fold(long state, long word) {
+    static long fold(long state, long word) {
         long mixed = state ^ word;
         mixed = (mixed ^ (mixed >>> 33)) * 0xFF51AFD7ED558CCDL;
         mixed = (mixed ^ (mixed >>> 33)) * 0xC4CEB9FE1A85EC53L;

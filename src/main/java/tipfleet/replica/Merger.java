@@ -12,7 +12,7 @@ import tipfleet.node.LowPriority;
 import tipfleet.store.BlockStore;
 import tipfleet.store.DamagedDataException;
 
-/** The replica's background thread. It repairs the base, applies settled entries, and compacts and scrubs when idle. */
+/** The replica's background thread. It repairs the base, applies settled entries, and scrubs files when it is idle. */
 final class Merger implements AutoCloseable {
     /** Every replica hears of an entry at the same instant. They should not all slow their queries at once. */
     private static final int STAGGER_MILLIS = 400;
@@ -93,8 +93,6 @@ final class Merger implements AutoCloseable {
             trouble = null;
             if (progressed) {
                 onProgress.run();
-            } else if (store.compact()) {
-                return true;
             } else if (System.nanoTime() - nextScrubNanos > 0) {
                 nextScrubNanos = System.nanoTime() + store.scrub() * 1_000_000_000 / SCRUB_BYTES_PER_SECOND;
             }

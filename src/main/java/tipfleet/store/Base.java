@@ -1,111 +1,134 @@
 package tipfleet.store;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.Stream;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.blockfile.BlockFile;
 import tipfleet.node.Folders;
+import tipfleet.node.Resources;
 
 /**
- * The index of every merged block: a row of immutable sorted runs, each for a stretch of the settled log. It holds
- * accounts, and positions in block files; no bodies.
+ * The RocksDB index of every settled block. It holds accounts, and positions in block files; no bodies.
  *
- * <p>One thread at a time changes and closes it; any thread reads, through a {@link BaseView}. It may be closed while
- * views are in use, and their reads then fail cleanly.
+ * <p>One thread merges and closes; any thread reads, through a {@link BaseView}. It may be closed while views are in
+ * use: native calls run between {@link #enter} and {@link #leave}, and fail cleanly afterwards.
  */
-final class Base implements Closeable {
-    /** Each run costs every read a filter probe. A year of full-size blocks needs about half as many as this. */
-    static final int MOST_RUNS = 40;
-
+final class Base implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Base.class);
 
     /** A cached reader is about 300 bytes, and saves a look-up of its height. */
     private static final int READERS_PER_OPEN_FILE = 16;
 
+    private static final Duration COMPACTION_POLL = Duration.ofMillis(50);
+    private static final int COMPACTION_POLLS = 40;
+
+    final RocksDB db;
     final BlockFiles files;
 
     /** Readers of final blocks, in the slot that their height gives. */
     final AtomicReferenceArray<@Nullable BlockFile> readers;
 
-    private final RunFiles runFiles;
-    private final Compactor compactor;
+    private final Resources natives;
+    private final Options batchOptions;
+    private final Path batchFile;
     private final Runnable onDamage;
+    private final StampedLock inUse = new StampedLock();
+    private final Set<BaseView> views = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean damaged = new AtomicBoolean();
     private volatile boolean closed;
+    private boolean writeFailed;
+    private Progress progress;
 
-    /** Oldest first. */
-    private List<BaseRun> runs = List.of();
-
-    private final List<BaseView> views = new ArrayList<>();
-
-    /** Runs that a compaction has replaced, and that views may still read. */
-    private final List<BaseRun> replaced = new ArrayList<>();
-
-    private Base(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage) {
+    private Base(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage, Resources natives)
+            throws RocksDBException {
+        Options options = BaseOptions.forBase(settings, natives);
+        this.db = natives.add(RocksDB.open(options, folder.base().toString()));
         this.files = files;
+        this.natives = natives;
         this.onDamage = onDamage;
+        this.batchOptions = BaseOptions.forOneBatch(natives);
+        this.batchFile = folder.staging().resolve("batch.sst");
         this.readers = new AtomicReferenceArray<>(settings.openFiles() * READERS_PER_OPEN_FILE);
-        this.runFiles = new RunFiles(folder, this::failed);
-        this.compactor = new Compactor(folder, runFiles, settings.reserveBytes());
+        byte[] stored = db.get(BaseKeys.progress());
+        Progress decoded = stored == null ? Progress.NONE : Progress.decode(stored);
+        if (decoded == null) {
+            throw new RocksDBException(
+                    "another release wrote it", new Status(Status.Code.NotSupported, Status.SubCode.None, ""));
+        }
+        this.progress = decoded;
     }
 
     /** Opens the base, or an empty one in place of one that is damaged. */
     static Base open(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage)
             throws IOException {
-        Base base = new Base(folder, settings, files, onDamage);
-        try {
-            for (RunName name : base.runFiles.sweep()) {
-                base.add(base.runFiles.open(name));
+        RocksLibrary.load();
+        for (boolean wiped = false; ; wiped = true) {
+            Resources natives = new Resources();
+            try {
+                return new Base(folder, settings, files, onDamage, natives);
+            } catch (RocksDBException e) {
+                natives.close();
+                if (wiped || !isDamage(e)) {
+                    throw DiskFullException.classify(new IOException("cannot open the base: " + e.getMessage(), e));
+                }
+                LOG.warn("the base cannot be opened, and will be rebuilt from the block files: {}", e.getMessage());
+                Folders.delete(folder.base());
             }
-            return base;
-        } catch (IOException | DamagedDataException e) {
-            base.close();
-            if (!base.isDamaged()) {
-                throw DiskFullException.classify(new IOException("cannot open the base: " + e.getMessage(), e));
-            }
-            Folders.delete(folder.base());
-            return open(folder, settings, files, onDamage);
         }
     }
 
-    /** The base as it is now, with one reference for the caller. */
+    /** The base as it is now, with one reference for the caller. Only the merging thread may ask. */
     BaseView view() {
-        views.removeIf(view -> !view.isHeld());
-        views.add(new BaseView(this, runs));
-        return views.getLast();
+        BaseView view = new BaseView(this, progress);
+        views.add(view);
+        return view;
     }
 
     /** Adds the batch in one atomic, durable step. Throws {@link DamagedDataException} if a block file is at fault. */
     void merge(Batch batch) throws IOException {
-        RunName name = new RunName(
-                batch.entries().getFirst().sequence(), batch.progress().count());
-        try (RunFiles.Draft draft = runFiles.draft(name, 0, batch.progress(), BatchEntries.of(batch, files))) {
-            draft.writeAll();
-            add(draft.install());
+        // After a failure the name may still be linked to a table of the base, which must not be overwritten.
+        Files.deleteIfExists(batchFile);
+        try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
+            awaitCompactions();
+            BatchTable.write(batch, files, batchOptions, batchFile);
+            // The writer drops its file from the page cache, and queries would have to wait for the disk.
+            try (InputStream in = Files.newInputStream(batchFile)) {
+                in.transferTo(OutputStream.nullOutputStream());
+            }
+            db.ingestExternalFile(List.of(batchFile.toString()), ingestion.setMoveFiles(true));
+            progress = batch.progress();
+        } catch (RocksDBException e) {
+            writeFailed = true;
+            if (isCorruption(e)) {
+                markDamaged(e);
+            }
+            throw new IOException("cannot write the base: " + e.getMessage(), e);
+        } finally {
+            Files.deleteIfExists(batchFile);
         }
     }
 
-    /** Takes one step of compaction, and returns whether there was any to take. */
-    boolean compact() throws IOException {
-        deleteUnread();
-        List<BaseRun> after = compactor.step(runs);
-        if (after == null) {
-            return false;
-        }
-        runs.stream().filter(run -> !after.contains(run)).forEach(replaced::add);
-        runs = after;
-        return true;
-    }
-
-    List<BaseRun> runs() {
-        return runs;
+    /** After a failed write RocksDB may refuse all others, and the write may or may not have happened. */
+    boolean needsReopening() {
+        return writeFailed;
     }
 
     boolean isDamaged() {
@@ -117,37 +140,99 @@ final class Base implements Closeable {
     }
 
     /** Records a failed read, and returns what the reader should throw. */
-    DamagedDataException failed(IOException cause) {
-        if (!closed && DamagedDataException.isDamage(cause) && damaged.compareAndSet(false, true)) {
-            LOG.warn("the base is damaged, and will be rebuilt from the block files: {}", cause.toString());
-            onDamage.run();
+    DamagedDataException failed(RocksDBException cause) {
+        if (isDamage(cause) || (is(cause, Status.Code.IOError) && !mentions(cause, "Too many open files"))) {
+            markDamaged(cause);
         }
-        return new DamagedDataException("cannot read the base: " + cause, cause);
+        return new DamagedDataException("cannot read the base: " + cause.getMessage(), cause);
+    }
+
+    /** Keeps the base open until {@link #leave}. It never waits: only closing takes the write lock. */
+    long enter() {
+        long stamp = closed ? 0 : inUse.tryReadLock();
+        if (stamp != 0 && !closed) {
+            return stamp;
+        }
+        if (stamp != 0) {
+            inUse.unlockRead(stamp);
+        }
+        throw new DamagedDataException("the base has been closed", null);
+    }
+
+    void leave(long stamp) {
+        inUse.unlockRead(stamp);
+    }
+
+    /** Frees a view whose last reference is gone, unless closing already has. */
+    void free(BaseView view) {
+        long stamp = inUse.tryReadLock();
+        if (stamp != 0) {
+            try {
+                if (views.remove(view)) {
+                    view.freeNatives();
+                }
+            } finally {
+                inUse.unlockRead(stamp);
+            }
+        }
     }
 
     @Override
-    public void close() throws IOException {
-        if (!closed) {
-            closed = true;
-            try (runFiles;
-                    compactor) {
-                Stream.concat(runs.stream(), replaced.stream())
-                        .forEach(run -> run.mappedIndex().close());
-            }
+    public void close() {
+        closed = true;
+        long stamp = inUse.writeLock();
+        try {
+            views.forEach(BaseView::freeNatives);
+            views.clear();
+            natives.close();
+        } finally {
+            inUse.unlockWrite(stamp);
         }
     }
 
-    private void add(BaseRun newest) {
-        runs = Stream.concat(runs.stream(), Stream.of(newest)).toList();
+    private void awaitCompactions() throws RocksDBException, IOException {
+        for (int polls = 0; sortedRuns() >= BaseOptions.MOST_SORTED_RUNS; polls++) {
+            if (polls == COMPACTION_POLLS) {
+                // A compaction that failed is not tried again until the base is reopened.
+                writeFailed = db.getLongProperty("rocksdb.num-running-compactions") == 0
+                        && db.getLongProperty("rocksdb.background-errors") > 0;
+                throw new IOException("merges are waiting for compactions to catch up");
+            }
+            LockSupport.parkNanos(COMPACTION_POLL.toNanos());
+        }
     }
 
-    /** Deleting a large file takes a while, so it is not left to the query that releases the last view. */
-    private void deleteUnread() throws IOException {
-        for (BaseRun run : List.copyOf(replaced)) {
-            if (views.stream().noneMatch(view -> view.isHeld() && view.runs().contains(run))) {
-                replaced.remove(run);
-                runFiles.delete(run);
-            }
+    /** Each file of level 0 is a run, and so is each other level that has files. Ingestion fills empty levels first. */
+    private int sortedRuns() throws RocksDBException {
+        int runs = 0;
+        for (int level = 0; level < db.numberLevels(); level++) {
+            int count = Integer.parseInt(db.getProperty("rocksdb.num-files-at-level" + level));
+            runs += level == 0 ? count : Math.min(1, count);
         }
+        return runs;
+    }
+
+    private void markDamaged(RocksDBException cause) {
+        if (damaged.compareAndSet(false, true)) {
+            LOG.warn("the base is damaged, and will be rebuilt from the block files: {}", cause.getMessage());
+            onDamage.run();
+        }
+    }
+
+    /** Other I/O errors, such as a full disk or a lock that is held, say nothing about the stored bytes. */
+    private static boolean isDamage(RocksDBException failure) {
+        return !is(failure, Status.Code.IOError) || mentions(failure, "No such file");
+    }
+
+    private static boolean isCorruption(RocksDBException failure) {
+        return is(failure, Status.Code.Corruption) || mentions(failure, "No such file");
+    }
+
+    private static boolean is(RocksDBException failure, Status.Code code) {
+        return failure.getStatus() != null && failure.getStatus().getCode() == code;
+    }
+
+    private static boolean mentions(RocksDBException failure, String text) {
+        return String.valueOf(failure.getMessage()).contains(text);
     }
 }

@@ -15,6 +15,7 @@ import tipfleet.ledger.Hash;
  * h address ~height suffix     a history run, as in the block file
  * s sequence                   settled record
  * t transaction hash           height and position; a newer one overwrites
+ * z                            format version, count of entries, settled record of the top block
  * </pre>
  */
 final class BaseKeys {
@@ -22,8 +23,10 @@ final class BaseKeys {
     static final byte HISTORY = 'h';
     static final byte TRANSACTION = 't';
 
-    /** The kind and the address are the key's name, for {@link tipfleet.store.run.Run#from}. */
-    private static final int HISTORY_FIELD_BYTES = Address.BYTES + Long.BYTES + Integer.BYTES;
+    /** Bloom filters cover this much of each key, so that one filter serves look-ups and seeks into a history. */
+    static final int PREFIX_BYTES = 1 + Address.BYTES;
+
+    static final int HISTORY_BYTES = PREFIX_BYTES + Long.BYTES + Integer.BYTES;
 
     private BaseKeys() {}
 
@@ -40,7 +43,7 @@ final class BaseKeys {
     }
 
     static byte[] history(Key address, long height, int suffix) {
-        return address.write(start(HISTORY, HISTORY_FIELD_BYTES))
+        return address.write(start(HISTORY, HISTORY_BYTES - 1))
                 .putLong(~height)
                 .putInt(suffix)
                 .array();
@@ -52,6 +55,10 @@ final class BaseKeys {
 
     static byte[] transaction(Key hash) {
         return hash.write(start(TRANSACTION, Hash.BYTES)).array();
+    }
+
+    static byte[] progress() {
+        return new byte[] {'z'};
     }
 
     private static ByteBuffer start(int kind, int fieldBytes) {

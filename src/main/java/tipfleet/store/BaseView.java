@@ -1,41 +1,48 @@
 package tipfleet.store;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import tipfleet.blockfile.BlockFile;
 import tipfleet.blockfile.HistoryRun;
 import tipfleet.blockfile.Key;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
-import tipfleet.store.run.Entries;
 
-/** The base as it stood after one entry. Later merges and compactions do not change it. Any thread that holds a reference may read. */
+/** The base as it stood after one entry. Later merges do not change it. Any thread that holds a reference may read. */
 final class BaseView implements AutoCloseable {
+    private static final ThreadLocal<DirectEntry> SCRATCH = ThreadLocal.withInitial(DirectEntry::allocate);
+
     private final Base base;
-    private final List<BaseRun> runs;
+    private final Progress progress;
+    private final org.rocksdb.Snapshot snapshot;
+    private final ReadOptions options;
     private final References references = new References();
 
-    BaseView(Base base, List<BaseRun> oldestFirst) {
+    /** Making an iterator costs more than a seek. There are at most as many as there have been threads reading. */
+    private final Queue<RocksIterator> idleIterators = new ConcurrentLinkedQueue<>();
+
+    BaseView(Base base, Progress progress) {
         this.base = base;
-        this.runs = oldestFirst;
+        this.progress = progress;
+        this.snapshot = base.db.getSnapshot();
+        this.options = new ReadOptions().setSnapshot(snapshot).setPrefixSameAsStart(true);
     }
 
-    /** Receives {@link HistoryRun}s, newest first. */
+    /** Receives a history's runs, newest first. */
     @FunctionalInterface
-    interface HistoryVisitor {
+    interface RunVisitor {
         /** Returns whether it wants more. */
         boolean visit(long height, int keySuffix, ByteBuffer value);
     }
 
     Progress progress() {
-        return runs.isEmpty() ? Progress.NONE : runs.getLast().progress();
-    }
-
-    /** Oldest first. */
-    List<BaseRun> runs() {
-        return runs;
+        return progress;
     }
 
     /** Whether new snapshots may be built on it. */
@@ -60,7 +67,7 @@ final class BaseView implements AutoCloseable {
     /** The final block at that height. */
     @Nullable
     BlockFile block(long height) {
-        if (height < 0 || !progress().reaches(height)) {
+        if (height < 0 || !progress.reaches(height)) {
             return null;
         }
         int slot = (int) (height % base.readers.length());
@@ -80,30 +87,43 @@ final class BaseView implements AutoCloseable {
     /** An account's state, for {@link tipfleet.blockfile.Fields#getState}. */
     @Nullable
     ByteBuffer account(Key address) {
-        return get(BaseKeys.account(address));
+        byte[] value = get(BaseKeys.account(address));
+        return value == null ? null : ByteBuffer.wrap(value);
     }
 
     /** A transaction's height and position. */
     @Nullable
     ByteBuffer transaction(Key hash) {
-        return get(BaseKeys.transaction(hash));
+        byte[] value = get(BaseKeys.transaction(hash));
+        return value == null ? null : ByteBuffer.wrap(value);
     }
 
-    /** Visits the entries that hold an account's transactions before that position in the block at that height. */
-    void history(Key address, long height, int beforePosition, HistoryVisitor visitor) {
-        byte[] first = BaseKeys.history(address, height, HistoryRun.suffixBefore(beforePosition));
-        // Runs share no heights, so they need no merging. Those that lie wholly above the height are passed over.
-        for (int i = runs.size() - 1; i >= 0; i--) {
-            Entries entries = i > 0 && runs.get(i - 1).progress().reaches(height)
-                    ? null
-                    : runs.get(i).content().from(first);
-            while (entries != null && entries.next()) {
-                ByteBuffer key = entries.key();
-                key.position(key.position() + Entries.NAME_BYTES);
-                if (!visitor.visit(~key.getLong(), key.getInt(), entries.value())) {
+    /** Visits the runs that hold an account's transactions before that position in the block at that height. */
+    void history(Key address, long height, int beforePosition, RunVisitor visitor) {
+        long stamp = base.enter();
+        RocksIterator iterator = idleIterators.poll();
+        if (iterator == null) {
+            iterator = base.db.newIterator(options);
+        }
+        try {
+            byte[] key = BaseKeys.history(address, height, HistoryRun.suffixBefore(beforePosition));
+            byte[] value = new byte[HistoryRun.LONGEST_VALUE_BYTES];
+            ByteBuffer fields = ByteBuffer.wrap(key);
+            for (iterator.seek(key); iterator.isValid(); iterator.next()) {
+                iterator.key(key);
+                long runHeight = ~fields.getLong(BaseKeys.PREFIX_BYTES);
+                int suffix = fields.getInt(BaseKeys.PREFIX_BYTES + Long.BYTES);
+                if (!visitor.visit(runHeight, suffix, ByteBuffer.wrap(value, 0, iterator.value(value)))) {
                     return;
                 }
             }
+            // An iterator that meets a damaged block just stops, which would read as the end of the history.
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw base.failed(e);
+        } finally {
+            idleIterators.add(iterator);
+            base.leave(stamp);
         }
     }
 
@@ -111,32 +131,51 @@ final class BaseView implements AutoCloseable {
         return references.tryRetain();
     }
 
-    boolean isHeld() {
-        return references.isHeld();
-    }
-
     @Override
     public void close() {
-        references.release();
+        if (references.release()) {
+            base.free(this);
+        }
+    }
+
+    /** Only {@link Base} calls this, once, while nothing reads. */
+    void freeNatives() {
+        idleIterators.forEach(RocksIterator::close);
+        options.close();
+        base.db.releaseSnapshot(snapshot);
     }
 
     private @Nullable Settled record(byte[] key) {
-        ByteBuffer value = get(key);
+        byte[] value = get(key);
         if (value == null) {
             return null;
         }
-        Settled entry = SettledRecord.read(value);
+        Settled entry = SettledRecord.decode(value);
         if (entry == null) {
-            throw base.failed(new IOException("a settled record fails its checksum"));
+            throw base.failed(new RocksDBException("a settled record fails its checksum"));
         }
         return entry;
     }
 
-    private @Nullable ByteBuffer get(byte[] key) {
-        ByteBuffer value = null;
-        for (int i = runs.size() - 1; i >= 0 && value == null; i--) {
-            value = runs.get(i).content().get(key);
+    private byte @Nullable [] get(byte[] key) {
+        long stamp = base.enter();
+        try {
+            // RocksDB's JNI signals an absent key with a C++ exception, unless the buffers are direct.
+            DirectEntry scratch = SCRATCH.get();
+            int length = base.db.get(
+                    options,
+                    scratch.key().clear().put(key).flip(),
+                    scratch.value().clear());
+            if (length == RocksDB.NOT_FOUND) {
+                return null;
+            }
+            byte[] value = new byte[length];
+            scratch.value().get(value);
+            return value;
+        } catch (RocksDBException e) {
+            throw base.failed(e);
+        } finally {
+            base.leave(stamp);
         }
-        return value;
     }
 }

@@ -7,7 +7,7 @@ import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
 
 /**
- * The settled entries that are not in the base yet. They are merged together, which saves one rewrite of
+ * The settled entries that are not in the base yet. They are merged together, which saves RocksDB one rewrite of
  * everything and spares each read a sorted run for each block. Until then they are searched like unsettled blocks.
  *
  * @param finalBlocks the blocks of those entries that are not abandoned, oldest first

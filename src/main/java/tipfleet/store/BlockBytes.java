@@ -12,15 +12,15 @@ final class BlockBytes implements AutoCloseable {
     private static final int LONGEST_MAPPED_READ = 16 * 1024;
 
     private final int mappedHeights;
-    private final OpenFiles<Hash> mappings;
-    private final OpenFiles<Hash> descriptors;
+    private final OpenFiles mappings;
+    private final OpenFiles descriptors;
     private final AtomicLong newestHeight = new AtomicLong();
 
     BlockBytes(StoreFolder folder, StoreSettings settings) {
         mappedHeights = settings.mappedHeights();
         // Forks put more than one block at some heights.
-        mappings = new OpenFiles<>(block -> new MappedFile(folder.block(block)), mappedHeights + mappedHeights / 2);
-        descriptors = new OpenFiles<>(block -> OpenFile.channel(folder.block(block)), settings.openFiles());
+        mappings = new OpenFiles(block -> new MappedFile(folder.block(block)), mappedHeights + mappedHeights / 2);
+        descriptors = new OpenFiles(block -> OpenFile.channel(folder.block(block)), settings.openFiles());
     }
 
     ByteSource of(BlockInfo block) {

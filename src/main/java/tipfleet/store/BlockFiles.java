@@ -1,6 +1,8 @@
 package tipfleet.store;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -111,7 +113,7 @@ final class BlockFiles implements AutoCloseable {
         try {
             BlockFile.verify(folder.block(block.hash()), block);
         } catch (IOException e) {
-            if (!DamagedDataException.isDamage(e)) {
+            if (!isDamage(e)) {
                 throw e;
             }
             markDamaged(block, e);
@@ -127,7 +129,7 @@ final class BlockFiles implements AutoCloseable {
 
     /** Records a failed read, and returns what the reader should throw. */
     DamagedDataException failed(BlockInfo block, IOException cause) {
-        if (DamagedDataException.isDamage(cause)) {
+        if (isDamage(cause)) {
             markDamaged(block, cause);
         }
         return new DamagedDataException("cannot read block " + block + ": " + cause, cause);
@@ -180,5 +182,11 @@ final class BlockFiles implements AutoCloseable {
             LOG.warn("the file of block {} is damaged and must be fetched again: {}", block, cause.toString());
             onDamage.run();
         }
+    }
+
+    /** An interrupt, or a failure to open such as too many open files, says nothing about the bytes. */
+    private static boolean isDamage(IOException failure) {
+        return failure instanceof NoSuchFileException
+                || !(failure instanceof FileSystemException || failure instanceof ClosedChannelException);
     }
 }

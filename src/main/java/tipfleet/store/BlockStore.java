@@ -17,7 +17,7 @@ import tipfleet.node.Resources;
  * A replica's blocks and snapshots.
  *
  * <p>Any thread may call any method. Those that declare no {@link IOException} wait for no other thread and write
- * nothing. The store starts no threads: its owner calls {@link #recover}, {@link #settle}, {@link #compact} and {@link #scrub}, at low
+ * nothing. The store starts no threads: its owner calls {@link #recover}, {@link #settle} and {@link #scrub}, at low
  * priority. A write that finds the disk full throws {@link DiskFullException}, and can be tried again.
  */
 public final class BlockStore implements AutoCloseable {
@@ -178,18 +178,6 @@ public final class BlockStore implements AutoCloseable {
     public boolean recover() throws IOException {
         try {
             return settler.recover();
-        } catch (IOException e) {
-            throw DiskFullException.classify(e);
-        }
-    }
-
-    /**
-     * Takes one small step towards a base that is quicker to read, and returns whether there was any to take. If this
-     * falls far behind, {@link #recover} does it instead, ahead of settling.
-     */
-    public boolean compact() throws IOException {
-        try {
-            return settler.compact();
         } catch (IOException e) {
             throw DiskFullException.classify(e);
         }

@@ -11,7 +11,7 @@ public final class DiskFullException extends IOException {
         super(message, cause);
     }
 
-    /** The JDK reports ENOSPC and EDQUOT only in its text. */
+    /** The JDK and RocksDB report ENOSPC and EDQUOT only in their text. */
     static IOException classify(IOException failure) {
         String text = String.valueOf(failure.getMessage());
         boolean full = text.contains("No space left on device") || text.contains("Disk quota exceeded");

@@ -27,11 +27,6 @@ record Holdings(@Nullable Hash origin, @Nullable BaseView base, Batch batch, Map
         return new Holdings(origin, view, Batch.over(view == null ? Progress.NONE : view.progress()), unsettled);
     }
 
-    /** The view must have come as far as the present one. */
-    Holdings withCompacted(BaseView view) {
-        return new Holdings(origin, view, batch, unsettled);
-    }
-
     Holdings withSettled(Settled entry, @Nullable IndexedBlock block) {
         return new Holdings(origin, base, batch.with(entry, block), unsettled)
                 .without(entry.block().hash());

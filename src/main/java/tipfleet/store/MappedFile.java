@@ -40,10 +40,6 @@ final class MappedFile implements OpenFile {
         }
     }
 
-    long sizeBytes() {
-        return bytes.byteSize();
-    }
-
     @Override
     public void read(long position, byte[] into) throws IOException {
         try {

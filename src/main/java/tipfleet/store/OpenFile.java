@@ -7,7 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import tipfleet.blockfile.ByteSource;
 
-/** A file that is open. A read during or after {@link #close} throws {@link ClosedChannelException}. */
+/** A block file that is open. A read during or after {@link #close} throws {@link ClosedChannelException}. */
 interface OpenFile extends ByteSource, Closeable {
     /** Reads with system calls, which hold up only their own thread while the disk works. */
     static OpenFile channel(Path path) throws IOException {

@@ -9,49 +9,49 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import tipfleet.ledger.Hash;
 
 /**
- * A bounded set of open files. Any of them may be closed at any moment, and a reader then opens it again, so
+ * A bounded set of open block files. Any of them may be closed at any moment, and a reader then opens it again, so
  * nobody counts references. The one opened longest ago goes first: opening a busy file again costs only microseconds.
  */
-final class OpenFiles<K> implements AutoCloseable {
-    private final Opener<K> opener;
+final class OpenFiles implements AutoCloseable {
+    private final Opener opener;
     private final int limit;
 
     /** Whoever takes a file out of this map closes it. */
-    private final Map<K, OpenFile> files = new ConcurrentHashMap<>();
+    private final Map<Hash, OpenFile> files = new ConcurrentHashMap<>();
 
-    private final Queue<Map.Entry<K, OpenFile>> byAge = new ConcurrentLinkedQueue<>();
+    private final Queue<Map.Entry<Hash, OpenFile>> byAge = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queued = new AtomicInteger();
-    private volatile boolean closed;
 
-    OpenFiles(Opener<K> opener, int limit) {
+    OpenFiles(Opener opener, int limit) {
         this.opener = opener;
         this.limit = limit;
     }
 
     @FunctionalInterface
-    interface Opener<K> {
-        OpenFile open(K name) throws IOException;
+    interface Opener {
+        OpenFile open(Hash block) throws IOException;
     }
 
-    void read(K name, long position, byte[] into) throws IOException {
+    void read(Hash block, long position, byte[] into) throws IOException {
         while (true) {
-            OpenFile file = get(name);
+            OpenFile file = get(block);
             try {
                 file.read(position, into);
                 return;
             } catch (ClosedByInterruptException e) {
                 throw e;
             } catch (ClosedChannelException e) {
-                drop(name, file);
+                drop(block, file);
             }
         }
     }
 
-    /** Makes the next read open the file's path again. Call it after replacing or deleting the file. */
-    void forget(K name) throws IOException {
-        OpenFile file = files.remove(name);
+    /** Makes the next read open the block's path again. Call it after replacing or deleting the file. */
+    void forget(Hash block) throws IOException {
+        OpenFile file = files.remove(block);
         if (file != null) {
             file.close();
         }
@@ -59,28 +59,23 @@ final class OpenFiles<K> implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        closed = true;
-        for (K name : files.keySet()) {
-            forget(name);
+        for (Hash block : files.keySet()) {
+            forget(block);
         }
     }
 
-    private OpenFile get(K name) throws IOException {
-        OpenFile file = files.get(name);
+    private OpenFile get(Hash block) throws IOException {
+        OpenFile file = files.get(block);
         if (file != null) {
             return file;
         }
         try {
             // Opening inside the map's lock orders it against forget, so a replaced file is never cached.
-            file = files.computeIfAbsent(name, this::open);
+            file = files.computeIfAbsent(block, this::open);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
-        if (closed) {
-            drop(name, file);
-            throw new ClosedChannelException();
-        }
-        Map.Entry<K, OpenFile> oldest = queued.get() > limit ? byAge.poll() : null;
+        Map.Entry<Hash, OpenFile> oldest = queued.get() > limit ? byAge.poll() : null;
         if (oldest != null) {
             queued.decrementAndGet();
             drop(oldest.getKey(), oldest.getValue());
@@ -88,10 +83,10 @@ final class OpenFiles<K> implements AutoCloseable {
         return file;
     }
 
-    private OpenFile open(K name) {
+    private OpenFile open(Hash block) {
         try {
-            OpenFile file = opener.open(name);
-            byAge.add(Map.entry(name, file));
+            OpenFile file = opener.open(block);
+            byAge.add(Map.entry(block, file));
             queued.incrementAndGet();
             return file;
         } catch (IOException e) {
@@ -99,8 +94,8 @@ final class OpenFiles<K> implements AutoCloseable {
         }
     }
 
-    private void drop(K name, OpenFile file) throws IOException {
-        if (files.remove(name, file)) {
+    private void drop(Hash block, OpenFile file) throws IOException {
+        if (files.remove(block, file)) {
             file.close();
         }
     }

@@ -13,7 +13,7 @@ import tipfleet.ledger.Hash;
 /**
  * A snapshot's pins, over the {@link Layers} that answer for it.
  *
- * <p>Answers depend only on the block, so when the base is rebuilt the snapshot moves to the new one by
+ * <p>Answers depend only on the block, so when the base is reopened or rebuilt the snapshot moves to the new one by
  * itself. Its holder sees refusals meanwhile, and need not pin again.
  */
 final class PinnedSnapshot implements Snapshot {
@@ -87,7 +87,7 @@ final class PinnedSnapshot implements Snapshot {
 
     private Layers layers() {
         if (!pins.isHeld()) {
-            // The runs that it would read may have been deleted.
+            // Going on would hand RocksDB a snapshot that has been freed.
             throw new IllegalStateException("the snapshot of " + header() + " is read without a pin");
         }
         Layers current = layers;

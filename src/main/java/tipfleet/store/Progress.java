@@ -1,6 +1,7 @@
 package tipfleet.store;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
@@ -13,15 +14,27 @@ import tipfleet.chain.Settled;
 record Progress(long count, @Nullable Settled top) {
     static final Progress NONE = new Progress(0, null);
 
-    static final int BYTES = Long.BYTES + SettledRecord.BYTES;
+    /** The version of the base's keys and values. A base of another version is rebuilt. */
+    private static final int VERSION = 1;
 
-    static Progress read(ByteBuffer in) {
-        return new Progress(in.getLong(), SettledRecord.read(in));
+    private static final int FIXED_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** Null if another version wrote it. */
+    static @Nullable Progress decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        if (in.getInt() != VERSION) {
+            return null;
+        }
+        return new Progress(in.getLong(), SettledRecord.decode(Arrays.copyOfRange(bytes, FIXED_BYTES, bytes.length)));
     }
 
-    /** Zeros stand for no top block: they are no valid record. */
-    ByteBuffer write(ByteBuffer out) {
-        return out.putLong(count).put(top == null ? new byte[SettledRecord.BYTES] : SettledRecord.encode(top));
+    byte[] encode() {
+        byte[] record = top == null ? new byte[0] : SettledRecord.encode(top);
+        return ByteBuffer.allocate(FIXED_BYTES + record.length)
+                .putInt(VERSION)
+                .putLong(count)
+                .put(record)
+                .array();
     }
 
     @Nullable

@@ -28,13 +28,6 @@ final class SettledRecord {
         return out.putInt(checksum(out.array())).array();
     }
 
-    /** Like {@link #decode}, for the next record in a buffer. */
-    static @Nullable Settled read(ByteBuffer in) {
-        byte[] bytes = new byte[BYTES];
-        in.get(bytes);
-        return decode(bytes);
-    }
-
     /** Null if the bytes fail their checksum. */
     static @Nullable Settled decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);

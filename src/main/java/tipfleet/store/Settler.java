@@ -21,7 +21,7 @@ import tipfleet.node.Folders;
 final class Settler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
 
-    /** A run is under half the size of its blocks, as a rule, but has at least six pages. */
+    /** Room for RocksDB's manifest and options files. A table is under half the size of its blocks, as a rule. */
     private static final long SPARE_BYTES = 1 << 20;
 
     private final StoreFolder folder;
@@ -62,7 +62,7 @@ final class Settler implements AutoCloseable {
     synchronized void settle(Settled entry) throws IOException {
         requireOpen();
         Progress progress = shelf.holdings().progress();
-        if (base == null || base.isDamaged() || progress.count() > log.count()) {
+        if (base == null || base.isDamaged() || base.needsReopening() || progress.count() > log.count()) {
             throw new DamagedDataException("the store must recover before it settles more", null);
         }
         progress.after(entry);
@@ -83,14 +83,8 @@ final class Settler implements AutoCloseable {
 
     synchronized boolean recover() throws IOException {
         requireOpen();
-        if (base == null || base.isDamaged()) {
+        if (base == null || base.isDamaged() || base.needsReopening()) {
             reopen();
-            return true;
-        }
-        if (base.runs().size() >= Base.MOST_RUNS) {
-            if (!compact() && !base.isDamaged()) {
-                throw new DiskFullException("there is no room to compact the base", null);
-            }
             return true;
         }
         long applied = shelf.holdings().progress().count();
@@ -112,26 +106,6 @@ final class Settler implements AutoCloseable {
             return true;
         } catch (DamagedDataException e) {
             return false;
-        }
-    }
-
-    synchronized boolean compact() throws IOException {
-        requireOpen();
-        if (base == null || base.isDamaged()) {
-            return false;
-        }
-        List<BaseRun> before = base.runs();
-        try {
-            boolean stepped = base.compact();
-            if (!base.runs().equals(before)) {
-                shelf.compacted(base.view());
-            }
-            return stepped;
-        } catch (DamagedDataException e) {
-            if (base.isDamaged()) {
-                return false;
-            }
-            throw e;
         }
     }
 
@@ -232,11 +206,14 @@ final class Settler implements AutoCloseable {
         }
     }
 
-    /** Opens the base, or an empty one in place of the one that is open and damaged. */
     private void reopen() throws IOException {
-        if (base != null) {
+        if (base != null && base.isDamaged()) {
             closeBase();
             Folders.delete(folder.base());
+        } else if (base != null) {
+            // An open base can still be read. Give it up only when opening it again is likely to work.
+            folder.requireRoom(SPARE_BYTES);
+            closeBase();
         }
         base = Base.open(folder, settings, files, onDamage);
         loggedAtOpening = log.count();

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -107,13 +106,6 @@ final class Shelf {
         for (BlockInfo block : settled) {
             files.unmark(block);
         }
-    }
-
-    /** Takes over the reference to a view that shows the same as the present one, from fewer runs. */
-    void compacted(BaseView view) {
-        BaseView before = Objects.requireNonNull(holdings.base());
-        change(now -> now.withCompacted(view));
-        before.close();
     }
 
     /** Takes over the first view of a base that has just been opened. Blocks that it has are no longer unsettled. */

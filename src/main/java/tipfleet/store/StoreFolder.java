@@ -20,7 +20,7 @@ import tipfleet.node.Units;
  * unsettled/HASH.DIGEST.SIZE      an empty marker for each block that is not in the base, so a start lists only these
  * missing/HASH                    the record of an abandoned block that settled before its file arrived
  * settled.log
- * base/                           FROM-TO.data and .index for each run; the rest can rebuild them
+ * base/                           RocksDB; it can be rebuilt from the log and the block files
  * staging/                        unfinished files; emptied at each start
  * </pre>
  */
@@ -80,10 +80,6 @@ record StoreFolder(Path root) {
 
     Path staged(BlockInfo block) {
         return staging().resolve(Marker.of(block).toString());
-    }
-
-    boolean hasRoom(long bytes) {
-        return root.toFile().getUsableSpace() >= bytes;
     }
 
     void requireRoom(long bytes) throws IOException {

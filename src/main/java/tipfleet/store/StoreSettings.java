@@ -5,22 +5,23 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * How much of the machine one store may use.
  *
+ * @param cacheBytes native memory for the base's index, filter and data blocks
  * @param batchBytes how many bytes of settled blocks are merged into the base at a time
- * @param openFiles descriptors for block files
+ * @param openFiles descriptors for block files, and as many again for the base
  * @param mappedHeights how many of the newest heights are read through mappings
  * @param reserveBytes free disk space below which the store takes no new block, so that merges can still finish
  */
-public record StoreSettings(long batchBytes, int openFiles, int mappedHeights, long reserveBytes) {
+public record StoreSettings(long cacheBytes, long batchBytes, int openFiles, int mappedHeights, long reserveBytes) {
     private static final long MIB = 1 << 20;
 
     /** For a replica with a process of its own. Batch sizes differ, so that a fleet does not merge all at once. */
     public static final StoreSettings DEFAULT =
-            new StoreSettings(ThreadLocalRandom.current().nextLong(150, 220) * MIB, 2048, 128, 256 * MIB);
+            new StoreSettings(256 * MIB, ThreadLocalRandom.current().nextLong(150, 220) * MIB, 2048, 128, 256 * MIB);
 
     /** For many stores with small blocks in one process. */
-    public static final StoreSettings SMALL = new StoreSettings(8 * MIB, 24, 0, 0);
+    public static final StoreSettings SMALL = new StoreSettings(MIB, 8 * MIB, 24, 0, 0);
 
     public StoreSettings withReserveBytes(long bytes) {
-        return new StoreSettings(batchBytes, openFiles, mappedHeights, bytes);
+        return new StoreSettings(cacheBytes, batchBytes, openFiles, mappedHeights, bytes);
     }
 }

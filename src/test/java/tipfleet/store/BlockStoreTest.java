@@ -79,7 +79,6 @@ class BlockStoreTest {
                     if (i >= 3) {
                         store.settle(
                                 new Settled(i - 3, store.info(chain.get(i - 3).hash()), false));
-                        store.compact();
                     }
                 }
             } finally {
@@ -180,12 +179,26 @@ class BlockStoreTest {
     }
 
     @Test
-    void aStartClearsUnfinishedDownloads() throws IOException {
+    void aSecondOpenFailsAndWipesNothing() throws IOException {
+        Stores.addAndSettle(store, first, false);
+
+        assertThatThrownBy(() -> Stores.open(data)).hasMessageContaining("lock");
+
+        Stores.addAndSettle(store, second, false);
+        assertThat(Stores.holds(store, second.hash())).isTrue();
+    }
+
+    @Test
+    void aStartClearsUnfinishedDownloadsAndLeavesNoCopyOfTheNativeLibrary() throws IOException {
         Path staged = Files.writeString(store.stagingPath(EncodedBlock.of(first).info()), "half");
         store.close();
         store = Stores.open(data);
 
         assertThat(staged).doesNotExist();
+        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+                .filteredOn(line -> line.contains("librocksdbjni"))
+                .isNotEmpty()
+                .allMatch(line -> line.endsWith("(deleted)"));
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
@@ -67,13 +68,13 @@ final class StoreBenchmark implements Callable<Integer> {
             try (BlockStore store = open()) {
                 System.out.printf(
                         "rebuild of %d blocks: %.1f s%n", store.settledCount(), (System.nanoTime() - start) / 1e9);
-                Stores.compact(store);
+                awaitCompactions();
             }
         }
         long start = System.nanoTime();
         try (BlockStore store = open()) {
             System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
-            Stores.compact(store);
+            awaitCompactions();
             BlockInfo tip = store.inventory().unsettled().getLast();
             try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
                 new ReadBenchmark(snapshot, ledger, Math.min(keepBodies, tip.height()), reads).run();
@@ -86,7 +87,13 @@ final class StoreBenchmark implements Callable<Integer> {
     private BlockStore open() throws IOException {
         BlockStore store = BlockStore.open(directory, StoreSettings.DEFAULT, () -> {});
         store.begin(ORIGIN);
-        Stores.recover(store);
+        for (boolean more = true; more; ) {
+            try {
+                more = store.recover();
+            } catch (IOException e) {
+                waitOut(e);
+            }
+        }
         return store;
     }
 
@@ -98,7 +105,6 @@ final class StoreBenchmark implements Callable<Integer> {
         Deque<BlockInfo> bodies = new ArrayDeque<>();
         long addCpu = 0;
         long mergeCpu = 0;
-        long compactionCpu = 0;
         long bytes = 0;
         for (int count = 1; count <= blocks; count++) {
             Block block = ledger.next().toBlock();
@@ -119,11 +125,8 @@ final class StoreBenchmark implements Callable<Integer> {
             bodies.add(info);
             if (unsettled.size() > UNSETTLED) {
                 mergeCpu -= ProcessUse.threadCpuNanos();
-                store.settle(new Settled(store.settledCount(), unsettled.remove(), false));
+                settle(store, unsettled.remove());
                 mergeCpu += ProcessUse.threadCpuNanos();
-                compactionCpu -= ProcessUse.threadCpuNanos();
-                Stores.compact(store);
-                compactionCpu += ProcessUse.threadCpuNanos();
             }
             if (bodies.size() > keepBodies) {
                 Files.delete(store.path(bodies.remove().hash()));
@@ -136,12 +139,41 @@ final class StoreBenchmark implements Callable<Integer> {
                         Units.formatBytes(bytes / count),
                         addCpu / 1e6 / count,
                         mergeCpu / merged,
-                        compactionCpu / merged,
+                        ProcessUse.rocksCpuNanos() / merged,
                         Units.formatBytes(baseBytes()),
                         ProcessUse.describe());
             }
         }
+        awaitCompactions();
+        System.out.printf(
+                "compaction, finished: %.1f CPU ms a block%n", ProcessUse.rocksCpuNanos() / 1e6 / store.settledCount());
         System.out.println("encode: " + percentiles(encodeMicros) + "; add: " + percentiles(addMicros));
+    }
+
+    private static void settle(BlockStore store, BlockInfo block) throws IOException {
+        while (true) {
+            try {
+                store.settle(new Settled(store.settledCount(), block, false));
+                return;
+            } catch (IOException e) {
+                waitOut(e);
+            }
+        }
+    }
+
+    /** Merges are refused while compactions are behind. */
+    private static void waitOut(IOException refusal) throws IOException {
+        if (!String.valueOf(refusal.getMessage()).contains("compactions")) {
+            throw refusal;
+        }
+    }
+
+    /** Blocks come much faster here than in a fleet, so compactions have a backlog that they would not have there. */
+    private static void awaitCompactions() throws IOException {
+        for (long before = -1, now = 0; now != before; now = ProcessUse.rocksCpuNanos()) {
+            before = now;
+            LockSupport.parkNanos(500_000_000);
+        }
     }
 
     private long baseBytes() throws IOException {

@@ -293,7 +293,7 @@ class StoreDamageTest {
 
     private List<Path> tables() throws IOException {
         return StoreFolder.list(folder.base()).stream()
-                .filter(file -> file.toString().endsWith(".data"))
+                .filter(file -> file.toString().endsWith(".sst"))
                 .toList();
     }
 

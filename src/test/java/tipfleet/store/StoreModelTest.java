@@ -84,9 +84,6 @@ class StoreModelTest {
                 check(pin);
                 pin.snapshot().close();
             }
-            if (random.nextInt(3) == 0) {
-                store.compact();
-            }
             checkHoldings();
         }
 

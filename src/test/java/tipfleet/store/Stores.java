@@ -3,6 +3,7 @@ package tipfleet.store;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import tipfleet.blockfile.EncodedBlock;
@@ -16,7 +17,7 @@ public final class Stores {
     public static final Hash ORIGIN = new Hash(7, 7, 7, 7);
 
     /** Batches are a few blocks, and files are opened and mapped again all the time. */
-    static final StoreSettings TINY = new StoreSettings(30_000, 3, 4, 0);
+    static final StoreSettings TINY = new StoreSettings(64 << 10, 30_000, 3, 4, 0);
 
     private Stores() {}
 
@@ -37,16 +38,8 @@ public final class Stores {
 
     static void recover(BlockStore store) throws IOException {
         for (int steps = 0; store.recover(); steps++) {
-            if (steps > 1_000_000) {
+            if (steps > 10_000) {
                 throw new AssertionError("recovery does not end");
-            }
-        }
-    }
-
-    static void compact(BlockStore store) throws IOException {
-        for (int steps = 0; store.compact(); steps++) {
-            if (steps > 1_000_000) {
-                throw new AssertionError("compaction does not end");
             }
         }
     }
@@ -84,10 +77,14 @@ public final class Stores {
         }
     }
 
-    /** Copies over whatever is there. */
+    /** Copies over whatever is there. A file that a compaction deletes meanwhile is left out. */
     static void copy(Path from, Path to) throws IOException {
-        if (!Files.isDirectory(from)) {
-            Files.copy(from, to, StandardCopyOption.REPLACE_EXISTING);
+        try {
+            if (!Files.isDirectory(from)) {
+                Files.copy(from, to, StandardCopyOption.REPLACE_EXISTING);
+                return;
+            }
+        } catch (NoSuchFileException e) {
             return;
         }
         Files.createDirectories(to);
