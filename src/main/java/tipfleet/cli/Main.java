@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,16 @@ import tipfleet.node.Units;
         sortOptions = false,
         abbreviateSynopsis = true,
         usageHelpAutoWidth = true,
-        scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {
+        scope = CommandLine.ScopeType.INHERIT)
+public final class Main {
+    private static final int EXIT_SETUP = 2;
+
+    private static final List<Class<?>> COMMANDS = List.of(
             UpCommand.class,
             StatusCommand.class,
             ExportCommand.class,
             InitCommand.class,
+            TrainCommand.class,
             CoordinatorCommand.class,
             FeedCommand.class,
             ReplicaCommand.class,
@@ -46,10 +51,7 @@ import tipfleet.node.Units;
             ChaosCommand.class,
             CheckCommand.class,
             SwarmCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
-    private static final int EXIT_SETUP = 2;
+            CommandLine.HelpCommand.class);
 
     // DefaultSettings reads the value; it is declared here so that every command accepts and describes it.
     @SuppressWarnings("UnusedVariable")
@@ -64,12 +66,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine(System.getenv()).execute(args));
+        System.exit(commandLine(System.getenv(), args).execute(args));
     }
 
-    static CommandLine commandLine(Map<String, String> environment) {
-        return new CommandLine(new Main())
-                .registerConverter(Duration.class, explained(Units::duration))
+    static CommandLine commandLine(Map<String, String> environment, String... args) {
+        CommandLine root = new CommandLine(new Main());
+        commandsFor(args).forEach(root::addSubcommand);
+        return root.registerConverter(Duration.class, explained(Units::duration))
                 .registerConverter(Endpoint.class, explained(Endpoint::parse))
                 .registerConverter(Hash.class, explained(Hash::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -77,6 +80,16 @@ public final class Main {
                 .setDefaultValueProvider(new DefaultSettings(environment))
                 .setParameterExceptionHandler(Main::reportUsage)
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Only the command that is named, if one is: describing them all would take a third of a node's start on one core. */
+    private static List<Class<?>> commandsFor(String[] args) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> type != CommandLine.HelpCommand.class)
+                .filter(type -> args.length > 0
+                        && args[0].equals(type.getAnnotation(Command.class).name()))
+                .toList();
+        return named.isEmpty() ? COMMANDS : named;
     }
 
     static <T> ITypeConverter<T> explained(Function<String, T> parse) {

@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import tipfleet.net.Network;
 import tipfleet.node.Lifecycle;
 import tipfleet.node.Resources;
+import tipfleet.replica.Priorities;
 import tipfleet.replica.Replica;
 import tipfleet.replica.ReplicaLoops;
 import tipfleet.replica.ReplicaSettings;
@@ -23,12 +24,14 @@ final class ReplicaCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        Priorities.lowerCompiler();
         ReplicaSettings settings = replica.settings(node.id(), node.data(), node.port(), StoreSettings.DEFAULT);
         Network network = node.network();
         int queryThreads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_QUERY_THREADS);
         Lifecycle.run(() -> {
             Resources open = new Resources();
-            open.add(Replica.start(settings, network, open.add(ReplicaLoops.create(1, 1, queryThreads))));
+            ReplicaLoops loops = open.add(ReplicaLoops.create(1, 1, queryThreads));
+            open.add(Replica.start(settings, network, loops, open.add(replica.startWarmUp())));
             return open;
         });
         return 0;

@@ -9,6 +9,7 @@ import tipfleet.node.SetupException;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.replica.ReplicaSettings;
+import tipfleet.replica.WarmUp;
 import tipfleet.store.StoreSettings;
 
 /** The options of a replica, beyond those of every node. */
@@ -43,7 +44,8 @@ final class ReplicaOptions {
             names = "--warm-up",
             defaultValue = "5s",
             paramLabel = "TIME",
-            description = "The longest time to exercise the query path before joining a fleet that is serving.")
+            description =
+                    "How long after its start a replica may wait for its code to be compiled, before it joins a fleet that is serving. 0s turns the warm-up off.")
     private Duration warmUp;
 
     @Option(
@@ -69,6 +71,10 @@ final class ReplicaOptions {
     @Option(names = "--drill-stall", defaultValue = "5s", paramLabel = "TIME", description = "How long for.")
     private Duration stall;
 
+    WarmUp startWarmUp() {
+        return WarmUp.start(warmUp);
+    }
+
     ReplicaSettings settings(String id, Path data, int port, StoreSettings store) {
         if (retainedBytes < 1 || stallOneIn < 0) {
             throw new SetupException("--retained-bytes must be positive, and --drill-stall-every not negative");
@@ -82,7 +88,6 @@ final class ReplicaOptions {
                 new ImportPlan.Limits(ImportPlan.Limits.DEFAULT.blocksAhead(), retainedBytes),
                 store.withReserveBytes(minFreeDisk),
                 forgetEpoch,
-                warmUp,
                 drainTime,
                 drills || stallOneIn > 0 ? new ReplicaSettings.Drills(stallOneIn, stall) : null);
     }

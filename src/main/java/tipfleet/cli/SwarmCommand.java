@@ -16,6 +16,7 @@ import tipfleet.node.Resources;
 import tipfleet.node.SetupException;
 import tipfleet.replica.Replica;
 import tipfleet.replica.ReplicaLoops;
+import tipfleet.replica.WarmUp;
 import tipfleet.store.StoreSettings;
 
 @Command(
@@ -50,6 +51,7 @@ final class SwarmCommand implements Callable<Integer> {
         int threads = Math.ceilDiv(count, REPLICAS_PER_LOOP);
         Resources open = new Resources();
         ReplicaLoops loops = open.add(ReplicaLoops.create(threads, threads, threads));
+        WarmUp warmUp = open.add(replica.startWarmUp());
         List<Replica> replicas = new ArrayList<>();
         open.add(() -> {
             try (ExecutorService together = Executors.newCachedThreadPool()) {
@@ -60,7 +62,7 @@ final class SwarmCommand implements Callable<Integer> {
             String id = node.id() + "-" + index;
             int port = node.port() + Ports.PER_NODE * index;
             replicas.add(Replica.start(
-                    replica.settings(id, node.data().resolve(id), port, StoreSettings.SMALL), network, loops));
+                    replica.settings(id, node.data().resolve(id), port, StoreSettings.SMALL), network, loops, warmUp));
         }
         return open;
     }

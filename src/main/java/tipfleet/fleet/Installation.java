@@ -1,6 +1,7 @@
 package tipfleet.fleet;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import tipfleet.node.SetupException;
 
@@ -16,14 +17,21 @@ public final class Installation {
     /** Runs one of tipfleet's commands as the launcher would, with the JVM options in {@code etc/jvm/OPTIONS.options}. */
     public static List<String> command(String options, String subcommand) {
         Path jar = located("tipfleet.jar");
-        return List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@" + etc("jvm/" + options + ".options"),
-                "-Dtipfleet.home=" + located("tipfleet.home"),
-                "-Dtipfleet.jar=" + jar,
-                "-jar",
-                jar.toString(),
-                subcommand);
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("@" + etc("jvm/" + options + ".options"));
+        Path cache = aotCache(options);
+        if (cache.toFile().lastModified() > jar.toFile().lastModified()) {
+            command.add("-XX:AOTCache=" + cache);
+        }
+        command.add("-Dtipfleet.home=" + located("tipfleet.home"));
+        command.addAll(List.of("-Dtipfleet.jar=" + jar, "-jar", jar.toString(), subcommand));
+        return List.copyOf(command);
+    }
+
+    /** Where the JVM's ahead-of-time cache for those options is, if one has been made. */
+    public static Path aotCache(String options) {
+        return located("tipfleet.jar").resolveSibling(options + ".aot");
     }
 
     private static Path located(String property) {

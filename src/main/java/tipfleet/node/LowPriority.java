@@ -2,8 +2,12 @@ package tipfleet.node;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
 
 /** Threads that yield the core to queries and renewals. The JVM ignores {@link Thread#setPriority} on Linux. */
@@ -19,15 +23,35 @@ public final class LowPriority {
     public static ThreadFactory threads(String name, int nice) {
         ThreadFactory plain = Thread.ofPlatform().daemon().name(name + "-", 0).factory();
         return task -> plain.newThread(() -> {
-            lowerCallingThread(nice);
+            lower(CALLING_THREAD, nice);
             task.run();
         });
     }
 
-    private static void lowerCallingThread(int nice) {
+    /** Lowers the threads whose names begin so. It is for the JVM's own, which have no {@link Thread} to run code on. */
+    public static void lowerJvmThreads(String namePrefix, int nice) throws IOException {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (nameOf(thread).startsWith(namePrefix)) {
+                    lower(Integer.parseInt(thread.getFileName().toString()), nice);
+                }
+            }
+        }
+    }
+
+    private static String nameOf(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException e) {
+            // The thread has ended since it was listed.
+            return "";
+        }
+    }
+
+    private static void lower(int threadId, int nice) {
         try {
             // The call is refused only when the thread already runs at a lower priority, which is as good.
-            int _ = (int) SETPRIORITY.invokeExact(PRIO_PROCESS, CALLING_THREAD, nice);
+            int _ = (int) SETPRIORITY.invokeExact(PRIO_PROCESS, threadId, nice);
         } catch (Throwable e) {
             throw new IllegalStateException("setpriority failed", e);
         }

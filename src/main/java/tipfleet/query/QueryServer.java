@@ -19,7 +19,6 @@ import java.util.stream.StreamSupport;
 import tipfleet.chain.Endpoint;
 import tipfleet.net.Transport;
 import tipfleet.node.SetupException;
-import tipfleet.store.Snapshot;
 
 /**
  * A replica's query port.
@@ -82,11 +81,6 @@ public final class QueryServer implements AutoCloseable {
         dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher::wakeStreams));
     }
 
-    /** Runs the query path over a pinned snapshot until it is compiled, or {@code budget} is spent. No client sees it. */
-    public static void warmUp(Snapshot snapshot, Duration budget) {
-        WarmUp.run(snapshot, budget);
-    }
-
     /** Fails the readiness check from now on, so that balancers move away, but still answers queries. */
     public void drain() {
         service.draining = true;
@@ -96,13 +90,8 @@ public final class QueryServer implements AutoCloseable {
     @Override
     public void close() {
         drain();
-        stopListening();
-        stopDispatchers();
-    }
-
-    /** Takes no more connections, and keeps those that are open. */
-    void stopListening() {
         listener.close().awaitUninterruptibly();
+        stopDispatchers();
     }
 
     private void accept(Channel channel) {

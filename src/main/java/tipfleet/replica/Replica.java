@@ -43,8 +43,10 @@ public final class Replica implements AutoCloseable {
     private final QueryServer queries;
     private final ProgressReport report;
     private final WarmUp warmUp;
+    private boolean joined;
 
-    private Replica(ReplicaSettings settings, Network network, ReplicaLoops loops, Resources parts) throws IOException {
+    private Replica(ReplicaSettings settings, Network network, ReplicaLoops loops, WarmUp warmUp, Resources parts)
+            throws IOException {
         this.settings = settings;
         this.parts = parts;
         PrometheusRegistry metrics = new PrometheusRegistry();
@@ -56,7 +58,7 @@ public final class Replica implements AutoCloseable {
                 BlockStore.open(data.path(), settings.store(), () -> repairer.thenAccept(Importer::storeDamaged)));
         epochs = new EpochFile(data.resolve("epoch"), settings.forgetEpoch());
         report = new ProgressReport(settings.id(), metrics);
-        warmUp = new WarmUp(store, settings.warmUp());
+        this.warmUp = warmUp;
 
         Stalls stalls = new Stalls(settings.drills());
         ApiServer peerApi = parts.add(ApiServer.bindInternal(network, Ports.internal(settings.port())));
@@ -87,10 +89,11 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
-    public static Replica start(ReplicaSettings settings, Network network, ReplicaLoops loops) throws IOException {
+    public static Replica start(ReplicaSettings settings, Network network, ReplicaLoops loops, WarmUp warmUp)
+            throws IOException {
         Resources parts = new Resources();
         try {
-            return new Replica(settings, network, loops, parts);
+            return new Replica(settings, network, loops, warmUp, parts);
         } catch (IOException | RuntimeException e) {
             parts.close();
             throw e;
@@ -111,7 +114,10 @@ public final class Replica implements AutoCloseable {
     }
 
     private void progressed(Importer.Progress progress) {
-        session.report(warmUp.allows(progress) ? progress.holdings() : null, report.update(progress));
+        // A fleet with no tip has nobody to take this replica's requests meanwhile, so it is joined at once.
+        Chain chain = progress.chain();
+        joined |= !warmUp.isWorthWaitingFor() || (chain.version() > 0 && chain.tip() == null);
+        session.report(joined || chain.version() == 0 ? progress.holdings() : null, report.update(progress));
     }
 
     private final class Wiring implements SessionHost.Listener {

@@ -12,7 +12,6 @@ import tipfleet.store.StoreSettings;
  * Everything that an operator decides about a replica.
  *
  * @param forgetEpoch the highest epoch that this replica has served, to let it follow a coordinator that has lost it
- * @param warmUp how long to exercise the query path before joining the serving set
  * @param drainTime how long to keep answering after turning unready, so that balancers can move away
  * @param drills null in production
  */
@@ -25,7 +24,6 @@ public record ReplicaSettings(
         ImportPlan.Limits retention,
         StoreSettings store,
         @Nullable Long forgetEpoch,
-        Duration warmUp,
         Duration drainTime,
         @Nullable Drills drills) {
 

@@ -1,63 +1,91 @@
 package tipfleet.replica;
 
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.chain.Tip;
-import tipfleet.query.QueryServer;
-import tipfleet.store.BlockStore;
-import tipfleet.store.Snapshot;
+import tipfleet.node.LowPriority;
 
 /**
- * Keeps a replica out of a fleet that is already serving until its query path is compiled. A cold JVM answers so
- * slowly that its share of a busy fleet's requests would queue for seconds.
+ * Gets a process's query path compiled before clients need it. A cold JVM answers so slowly that its share of a busy
+ * fleet's requests would queue for seconds.
+ *
+ * <p>The {@link Rehearsal} needs no tip, so it runs from the start, beside catching up, and warms a new fleet too. It
+ * goes on in the background until the compiler has finished, whether or not the replica waits that long.
  */
-final class WarmUp {
+public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-    private final BlockStore store;
-    private final Duration budget;
-    private volatile boolean done;
-    private boolean started;
-    private long startNanos;
+    /** Code that runs once a round has reached the optimising compiler by then, at the replica's thresholds. */
+    private static final int FEWEST_ROUNDS = 4000;
 
-    WarmUp(BlockStore store, Duration budget) {
-        this.store = store;
-        this.budget = budget;
-        done = budget.isZero();
+    /** Imports or clients can keep the compiler busy with other code. */
+    private static final int MOST_ROUNDS = 10_000;
+
+    private static final int ROUNDS_PER_CHECK = 500;
+    private static final int QUIET_MILLIS = 50;
+    private static final int CLOSE_PATIENCE_MILLIS = 1000;
+
+    private final Thread thread =
+            LowPriority.threads("warm-up", Priorities.WARM_UP_NICE).newThread(this::run);
+    private final long joinByNanos;
+    private volatile boolean over;
+
+    private WarmUp(Duration longestWait) {
+        joinByNanos = System.nanoTime() + longestWait.toNanos();
+        over = longestWait.isZero();
     }
 
-    /** Whether these holdings may be reported. Starts warming up as soon as the tip is held. One thread calls this. */
-    boolean allows(Importer.Progress progress) {
-        if (done || progress.chain().version() == 0) {
-            return true;
+    /** A replica may stay out of a serving fleet for {@code longestWait} from now. Zero means no warm-up at all. */
+    public static WarmUp start(Duration longestWait) {
+        WarmUp warmUp = new WarmUp(longestWait);
+        if (!warmUp.over) {
+            warmUp.thread.start();
         }
-        if (started) {
-            // A warm-up that is starved of the processor must not keep the replica out.
-            return System.nanoTime() - startNanos > budget.toNanos();
-        }
-        Tip tip = progress.chain().tip();
-        if (tip == null) {
-            // A new fleet has nothing to warm up on, and nobody to take this replica's requests meanwhile.
-            done = true;
-            return true;
-        }
-        Snapshot snapshot =
-                progress.holdings() == null ? null : store.pin(tip.block().hash(), tip.finalHeight());
-        if (snapshot != null) {
-            started = true;
-            startNanos = System.nanoTime();
-            Thread.ofPlatform().daemon().name("warm-up").start(() -> run(snapshot));
-        }
-        return false;
+        return warmUp;
     }
 
-    private void run(Snapshot snapshot) {
-        try (snapshot) {
-            QueryServer.warmUp(snapshot, budget);
-        } catch (RuntimeException e) {
+    /** Whether a replica should still leave its requests to the others. */
+    boolean isWorthWaitingFor() {
+        return !over && System.nanoTime() - joinByNanos < 0;
+    }
+
+    /** Gives the rehearsal a moment to delete its files. It shares nothing with any replica. */
+    @Override
+    public void close() {
+        over = true;
+        try {
+            thread.join(CLOSE_PATIENCE_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void run() {
+        long startNanos = System.nanoTime();
+        try (Rehearsal rehearsal = Rehearsal.open(Path.of(System.getProperty("java.io.tmpdir")))) {
+            int rounds = rehearseUntilCompiled(rehearsal);
+            LOG.info("warmed up for {} rounds in {} ms", rounds, (System.nanoTime() - startNanos) / 1_000_000);
+        } catch (IOException | RuntimeException e) {
             LOG.warn("the warm-up ended early, so the first queries will be slow: {}", e.toString());
         }
-        done = true;
+        over = true;
+    }
+
+    private int rehearseUntilCompiled(Rehearsal rehearsal) throws IOException {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        int rounds = 0;
+        boolean quiet = false;
+        while (!over && rounds < (quiet ? FEWEST_ROUNDS : MOST_ROUNDS)) {
+            long compiledMillis = compiler.getTotalCompilationTime();
+            for (int round = 0; round < ROUNDS_PER_CHECK && !over; round++, rounds++) {
+                rehearsal.round();
+            }
+            quiet = compiler.getTotalCompilationTime() - compiledMillis < QUIET_MILLIS;
+        }
+        return rounds;
     }
 }

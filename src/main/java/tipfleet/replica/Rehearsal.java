@@ -1,0 +1,111 @@
+package tipfleet.replica;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Endpoint;
+import tipfleet.chain.Tip;
+import tipfleet.net.Transport;
+import tipfleet.node.Folders;
+import tipfleet.node.Resources;
+import tipfleet.protocol.replica.Confirmation;
+import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.query.QueryLimits;
+import tipfleet.query.QueryServer;
+import tipfleet.rpc.JsonRpc;
+import tipfleet.store.BlockStore;
+
+/** A real store, gate and query server over the {@link PracticeLedger}, with clients. Its threads inherit the caller's priority. */
+final class Rehearsal implements AutoCloseable {
+    /** Its answers are made up, so it listens on a loopback address that no client of a replica would be given. */
+    private static final String HOST = "127.119.97.114";
+
+    private static final int CLIENTS = 8;
+    private static final int QUERIES = 2000;
+    private static final int ROUNDS_PER_TIP = 50;
+    private static final int ROUNDS_PER_NEW_CLIENT = 8;
+
+    private final Resources parts;
+    private final Path folder;
+    private final BlockInfo newest;
+    private final Gate gate;
+    private final EventLoopGroup loop;
+    private final InetSocketAddress address;
+    private final List<String> queries;
+    private final List<PracticeClient> clients = new ArrayList<>();
+    private int rounds;
+    private int asked;
+    private long epoch;
+
+    private Rehearsal(Path parent, Resources parts) throws IOException {
+        this.parts = parts;
+        folder = Files.createTempDirectory(parent, "tipfleet-warm-up");
+        parts.add(() -> Folders.delete(folder));
+        PracticeLedger ledger = new PracticeLedger();
+        BlockStore store = parts.add(BlockStore.open(folder, PracticeLedger.STORE, () -> {}));
+        newest = ledger.fill(store);
+        queries = ledger.queries(QUERIES);
+        gate = new Gate(store, this::confirm);
+        loop = Transport.eventLoops("warm-up", 1);
+        parts.add(() -> Transport.stop(loop));
+        QueryServer server = parts.add(QueryServer.start(
+                new Endpoint(HOST, 0), QueryLimits.DEFAULT, gate, new JsonRpc(), new PrometheusRegistry(), loop));
+        address = new InetSocketAddress(HOST, server.port());
+        while (clients.size() < CLIENTS) {
+            clients.add(parts.add(new PracticeClient(address)));
+        }
+    }
+
+    /** Makes its store in a new folder under {@code parent}. */
+    static Rehearsal open(Path parent) throws IOException {
+        Resources parts = new Resources();
+        try {
+            return new Rehearsal(parent, parts);
+        } catch (IOException | RuntimeException e) {
+            parts.close();
+            throw e;
+        }
+    }
+
+    /** Has each client ask once. It throws unless every query is answered. */
+    void round() throws IOException {
+        if (rounds % ROUNDS_PER_TIP == 0) {
+            loop.execute(() -> gate.permitChanged(null));
+            clients.getFirst().send(rounds == 0 ? "/metrics" : "/health/live");
+            clients.getFirst().receive();
+        }
+        if (rounds % ROUNDS_PER_NEW_CLIENT == 0) {
+            clients.getLast().reconnect();
+        }
+        for (PracticeClient client : clients) {
+            String nextPage = client.takeNextPage();
+            client.send(nextPage != null ? nextPage : queries.get(asked++ % queries.size()));
+        }
+        for (PracticeClient client : clients) {
+            client.receive();
+        }
+        if (++rounds == ROUNDS_PER_TIP) {
+            // Every file is open by now and needs no name, so a process that is killed later leaves nothing behind.
+            Folders.delete(folder);
+        }
+    }
+
+    @Override
+    public void close() {
+        parts.close();
+    }
+
+    /** Ends a handover. It runs on the server's loop, which stands in for the control loop. */
+    private void confirm(Consumer<Confirmation> waiting) {
+        Tip tip = new Tip(++epoch, newest, PracticeLedger.FINAL_HEIGHT);
+        gate.permitChanged(new ReadPermit(tip, Long.MIN_VALUE, Long.MAX_VALUE));
+        waiting.accept(new Confirmation.Confirmed(tip));
+    }
+}
