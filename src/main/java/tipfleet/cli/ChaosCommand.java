@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -131,7 +130,7 @@ final class ChaosCommand implements Callable<Integer> {
             throw new SetupException("--rate must be from 1 to 1000000, --exports 0 or more, --duration up to 12h");
         }
         FleetSettings fleet = new FleetSettings(dir, replicas, coordinators, BASE_PORT, true, Map.of())
-                .with(Role.REPLICA, "--tip-read", tipRead.name().toLowerCase(Locale.ROOT))
+                .withTipRead(tipRead)
                 .with(Role.REPLICA, replicaOptions.toArray(String[]::new));
         try {
             Schedule schedule =

@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Locale;
 import tipfleet.fleet.FleetSettings;
-import tipfleet.fleet.Role;
 import tipfleet.net.Mappers;
 import tipfleet.node.DurableFiles;
 import tipfleet.node.SetupException;
@@ -57,8 +55,7 @@ record UpSettings(
     }
 
     FleetSettings fleet(Path directory) {
-        return new FleetSettings(directory, replicas, coordinators, basePort)
-                .with(Role.REPLICA, "--tip-read", tipRead.name().toLowerCase(Locale.ROOT));
+        return new FleetSettings(directory, replicas, coordinators, basePort).withTipRead(tipRead);
     }
 
     LedgerSettings synthetic() {

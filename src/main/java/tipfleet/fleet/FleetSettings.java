@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import tipfleet.net.Ports;
 import tipfleet.node.SetupException;
+import tipfleet.protocol.ReadMode;
 
 /**
  * The shape of a local fleet.
@@ -54,7 +55,11 @@ public record FleetSettings(
         return new FleetSettings(directory, replicas, coordinators, basePort, true, arguments);
     }
 
-    /** Adds options to one role's command, such as {@code "--tip-read", "confirm"} for replicas. */
+    public FleetSettings withTipRead(ReadMode mode) {
+        return with(Role.REPLICA, "--tip-read", mode.toString());
+    }
+
+    /** Adds options to one role's command, such as {@code "--warm-up", "0s"} for replicas. */
     public FleetSettings with(Role role, String... options) {
         List<String> longer = new ArrayList<>(arguments(role));
         longer.addAll(List.of(options));

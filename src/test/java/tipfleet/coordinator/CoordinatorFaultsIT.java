@@ -12,13 +12,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.control.FleetView;
 import tipfleet.fleet.FreePorts;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalNode;
 import tipfleet.net.Ports;
+import tipfleet.protocol.ReadMode;
 
 /** Three real coordinator processes. Each story ends with the tip moving on from the last one served. */
+@InBothReadModes
 class CoordinatorFaultsIT {
+    @Parameter
+    private ReadMode mode;
+
     private Path folder;
     private HollowFleet fleet;
 
@@ -26,7 +33,7 @@ class CoordinatorFaultsIT {
     void start(@TempDir Path temporary) throws Exception {
         folder = temporary;
         fleet = new HollowFleet(folder, 3);
-        fleet.addReplicas(5);
+        fleet.addReplicas(5, mode);
         fleet.advance();
         fleet.awaitAllVoting();
     }

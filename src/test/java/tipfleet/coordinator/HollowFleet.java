@@ -30,6 +30,7 @@ import tipfleet.net.ApiClient;
 import tipfleet.net.Network;
 import tipfleet.net.Transport;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
 
@@ -136,13 +137,21 @@ final class HollowFleet implements AutoCloseable {
     }
 
     void addReplicas(int count) {
+        addReplicas(count, ReadMode.LEASE);
+    }
+
+    void addReplicas(int count, ReadMode mode) {
         for (int added = 0; added < count; added++) {
-            addReplica("replica-" + replicas.size());
+            addReplica("replica-" + replicas.size(), mode);
         }
     }
 
     HollowReplica addReplica(String id) {
-        HollowReplica replica = new HollowReplica(id, network, loops.next(), seats, gaps::recordValue);
+        return addReplica(id, ReadMode.LEASE);
+    }
+
+    private HollowReplica addReplica(String id, ReadMode mode) {
+        HollowReplica replica = new HollowReplica(id, mode, network, loops.next(), seats, gaps::recordValue);
         replicas.add(replica);
         return replica;
     }

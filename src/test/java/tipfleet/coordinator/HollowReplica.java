@@ -1,13 +1,16 @@
 package tipfleet.coordinator;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Sources;
+import tipfleet.chain.Tip;
 import tipfleet.control.CoordinatorLinks;
 import tipfleet.control.Seats;
 import tipfleet.net.Network;
@@ -37,6 +40,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     /** Nothing passes between it and the leader of this term. */
     volatile long cutOffFromTerm;
 
+    private final ReadMode mode;
     private final EventLoop loop;
     private final ReplicaSession session;
     private final CoordinatorLinks links;
@@ -47,18 +51,34 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     private Chain newest = Chain.EMPTY;
 
     /** Tells {@code gaps} how long each spell without leave to answer lasted, in nanoseconds. */
-    HollowReplica(String id, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
+    HollowReplica(String id, ReadMode mode, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
         this.id = id;
+        this.mode = mode;
         this.loop = loop;
         this.gaps = gaps;
         this.session = new ReplicaSession(
-                Pretence.peer(id), ThreadLocalRandom.current().nextLong(), ReadMode.LEASE, 0, this);
+                Pretence.peer(id), ThreadLocalRandom.current().nextLong(), mode, 0, this);
         this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
         loop.execute(() -> chainChanged(newest));
     }
 
     /** The tip's height if a query would be answered now, and otherwise -1. */
     long answer() {
+        return switch (mode) {
+            case LEASE -> leasedAnswer();
+            case CONFIRM -> confirmedAnswer();
+        };
+    }
+
+    private long confirmedAnswer() {
+        CompletableFuture<Confirmation> decision = new CompletableFuture<>();
+        loop.execute(() -> handle(now -> session.confirm(decision::complete, now)));
+        return !silent && decision.orTimeout(1, MINUTES).join() instanceof Confirmation.Confirmed(Tip tip)
+                ? tip.block().height()
+                : -1;
+    }
+
+    private long leasedAnswer() {
         ReadPermit seen = permit;
         return seen != null && seen.covers(MonotonicClock.nanos())
                 ? seen.tip().block().height()

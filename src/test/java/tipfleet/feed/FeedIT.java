@@ -11,8 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.blockfile.RandomBlocks;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
@@ -20,12 +22,17 @@ import tipfleet.ledger.Block;
 import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Hash;
 import tipfleet.net.ApiClient;
+import tipfleet.protocol.ReadMode;
 import tipfleet.publish.FeedClient;
 import tipfleet.publish.Receipt;
 
 /** The feed among real processes: it keeps nothing that cannot be rebuilt. */
 @Timeout(180)
+@InBothReadModes
 class FeedIT {
+    @Parameter
+    private ReadMode mode;
+
     @TempDir
     Path directory;
 
@@ -37,7 +44,8 @@ class FeedIT {
 
     @BeforeEach
     void start() throws Exception {
-        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory.resolve("fleet"), 2, 1));
+        fleet = LocalFleet.start(
+                FleetSettings.onFreePorts(directory.resolve("fleet"), 2, 1).withTipRead(mode));
         api = new ApiClient(fleet.credentials());
         feed = new FeedClient(api, fleet.feed().url());
         feed.publishAndAwaitTip(first);

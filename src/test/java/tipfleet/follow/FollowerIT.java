@@ -22,9 +22,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.ethereum.Quantity;
 import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
@@ -33,17 +35,22 @@ import tipfleet.follow.ScriptedServer.RpcError;
 import tipfleet.ledger.Hash;
 import tipfleet.ledger.Hex;
 import tipfleet.net.ApiClient;
+import tipfleet.protocol.ReadMode;
 import tipfleet.publish.FeedClient;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A real follower and fleet behind a real node. The fleet's answers must be the node's own. */
 @Tag("tools")
+@InBothReadModes
 class FollowerIT {
     private static final String[] FIXED_GENESIS = {"--timestamp", "1900000000"};
 
     private final Random random = new Random(1);
     private final List<AutoCloseable> started = new ArrayList<>();
+
+    @Parameter
+    private ReadMode mode;
 
     @TempDir
     private Path folder;
@@ -61,6 +68,7 @@ class FollowerIT {
         anvil = closeLater(new Anvil(folder, FIXED_GENESIS));
         proxy = closeLater(new ScriptedServer(forwardTo(anvil)));
         fleet = closeLater(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
+                .withTipRead(mode)
                 .with(Role.REPLICA, "--warm-up", "0s", "--drain-time", "0s")));
         replica = closeLater(new NodeClient(fleet.node("replica-0").url().resolve("/rpc"), 500));
         feed = new FeedClient(

@@ -12,16 +12,23 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.Installation;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
+import tipfleet.protocol.ReadMode;
 
 /** anvil, the follower, a fleet and HAProxy, read by viem and ethers. The assertions are in src/test/wallets. */
 @Tag("tools")
+@InBothReadModes
 class WalletsIT {
+    @Parameter
+    private ReadMode mode;
+
     @TempDir
     private Path folder;
 
@@ -29,7 +36,8 @@ class WalletsIT {
     @SuppressWarnings("try") // The follower and the balancer only have to be running.
     void noPaymentVanishesUnlessItsBlockWasAbandoned() throws Exception {
         try (Anvil anvil = new Anvil(folder);
-                LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1));
+                LocalFleet fleet = LocalFleet.start(
+                        FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1).withTipRead(mode));
                 Child follower = Programs.follower(fleet, anvil.url);
                 Child balancer = haproxy(fleet)) {
             URI rpc = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort() + "/rpc");

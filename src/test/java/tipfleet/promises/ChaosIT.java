@@ -8,12 +8,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.chaos.Sandbox;
+import tipfleet.fleet.InBothReadModes;
+import tipfleet.protocol.ReadMode;
 
 /** A short {@code tipfleet chaos} run in each read mode. For root, every kill is a power loss. A failed run's folder is kept, with its logs and timeline. */
 @Tag("tools")
+@InBothReadModes
 class ChaosIT {
     private static final String SCRIPT = """
             kill replica for 5s + 1.3s pause leader for 4s
@@ -24,12 +26,14 @@ class ChaosIT {
             pause ledger + 0s kill all for 0s
             """;
 
+    @Parameter
+    private ReadMode mode;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"lease", "confirm"})
-    void everyPromiseIsTestedAndKept(String mode) throws Exception {
+    @Test
+    void everyPromiseIsTestedAndKept() throws Exception {
         Path script = Files.writeString(directory.resolve("script.txt"), SCRIPT);
         Path run = directory.resolve("run");
 

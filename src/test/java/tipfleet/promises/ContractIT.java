@@ -17,12 +17,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.promises.HandLedger.Block;
+import tipfleet.protocol.ReadMode;
 import tipfleet.record.Reply;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -30,23 +33,37 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The routes, statuses and files of the outside contract. The tests share one fleet, and each leaves it whole. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@InBothReadModes
 class ContractIT {
     private static final int FORK_WINDOW = 16;
     private static final int AHEAD_OF_TIP = 64;
 
-    private final HandLedger ledger = new HandLedger();
+    @Parameter
+    private ReadMode mode;
+
+    private HandLedger ledger;
     private UpFleet fleet;
     private Block tip;
 
-    @BeforeAll
+    @BeforeParameterizedClassInvocation(injectArguments = false)
     void up(@TempDir Path directory) throws IOException {
-        fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 2, "--coordinators", 1, "--ledger", "none");
+        ledger = new HandLedger();
+        fleet = new UpFleet(
+                directory.resolve("fleet"),
+                "--replicas",
+                2,
+                "--coordinators",
+                1,
+                "--ledger",
+                "none",
+                "--tip-read",
+                mode);
         tip = ledger.first(7);
         fleet.publish(tip);
         grow(tip, FORK_WINDOW + 4);
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation(injectArguments = false)
     void down() {
         fleet.close();
     }

@@ -2,26 +2,32 @@ package tipfleet.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.promises.HandLedger.Block;
+import tipfleet.protocol.ReadMode;
 
 /** The way on from a fork deeper than the window, as docs/operations.md gives it. */
+@InBothReadModes
 class DeepForkIT {
-    private static final Object[] SMALL = {"--replicas", 1, "--coordinators", 1, "--ledger", "none"};
-
     private final HandLedger ledger = new HandLedger();
+
+    @Parameter
+    private ReadMode mode;
 
     @TempDir
     private Path folder;
 
     @Test
     void theOldFleetServesOnAndRaisesAnAlarmWhileANewOneTakesTheNewBranch() throws Exception {
-        try (UpFleet old = new UpFleet(folder.resolve("old"), SMALL);
-                UpFleet fresh = new UpFleet(folder.resolve("new"), SMALL)) {
+        try (UpFleet old = smallFleet("old");
+                UpFleet fresh = smallFleet("new")) {
             Block first = ledger.first(7);
             old.publish(first);
             Block shared = old.publishBranch(ledger, first, 3);
@@ -45,5 +51,10 @@ class DeepForkIT {
                         .isEmpty();
             }
         }
+    }
+
+    private UpFleet smallFleet(String name) throws IOException {
+        return new UpFleet(
+                folder.resolve(name), "--replicas", 1, "--coordinators", 1, "--ledger", "none", "--tip-read", mode);
     }
 }

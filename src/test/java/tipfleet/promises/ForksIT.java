@@ -14,30 +14,36 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.check.Report;
 import tipfleet.check.Verdict;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.promises.HandLedger.Block;
+import tipfleet.protocol.ReadMode;
 import tipfleet.record.Publication;
 import tipfleet.record.Reply;
 
 /** P1 to P3 on real processes, with blocks posted one at a time through every kind of fork. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@InBothReadModes
 class ForksIT {
     private static final int DEEPEST_FORK = 6;
     private static final int LOOKS_AT_EACH_TIP = 30;
     private static final Duration LEASE = Duration.ofSeconds(2);
 
     private final HandLedger ledger = new HandLedger();
+
+    @Parameter
+    private ReadMode mode;
+
     private UpFleet fleet;
     private Readers readers;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"lease", "confirm"})
-    void everyAnswerIsTheTipsThroughEveryKindOfForkAndNoneComesWithoutAQuorum(String mode, @TempDir Path directory)
+    @Test
+    void everyAnswerIsTheTipsThroughEveryKindOfForkAndNoneComesWithoutAQuorum(@TempDir Path directory)
             throws Exception {
         try (var running = new UpFleet(
                         directory.resolve("fleet"), "--replicas", 3, "--ledger", "none", "--tip-read", mode);
@@ -58,7 +64,7 @@ class ForksIT {
 
             assertThat(report.anyBroken()).as(report.toString()).isFalse();
             assertThat(report.with(Verdict.Status.KEPT)).contains(P1, P2, SERVICE);
-            loseTheQuorumUnderAStream(tip, mode.equals("lease") ? LEASE : Duration.ZERO);
+            loseTheQuorumUnderAStream(tip, mode == ReadMode.LEASE ? LEASE : Duration.ZERO);
         }
     }
 

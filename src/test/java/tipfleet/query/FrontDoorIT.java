@@ -24,21 +24,28 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.blockjson.BlockJson;
 import tipfleet.fleet.Balancer;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.Installation;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.ledger.Block;
+import tipfleet.protocol.ReadMode;
 import tipfleet.query.Wire.Response;
 
 /** A real fleet as the outside meets it: through the shipped balancer settings, and by the OpenAPI file. */
+@InBothReadModes
 class FrontDoorIT {
     private static final String TIP = Wire.request("GET", "/v1/tip");
     private static final String CALL =
             Wire.post("/rpc", "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}");
+
+    @Parameter
+    private ReadMode mode;
 
     @TempDir
     private Path directory;
@@ -49,7 +56,7 @@ class FrontDoorIT {
 
     @BeforeEach
     void startFleetAtATip() throws Exception {
-        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory, 3, 1));
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory, 3, 1).withTipRead(mode));
         replicas = fleet.nodes(Role.REPLICA);
         soon().until(() -> publish(Sample.block(0, 1, Sample.hash(0), 25, 4000)).status() == 202);
         for (LocalNode replica : replicas) {

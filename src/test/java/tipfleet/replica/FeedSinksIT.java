@@ -10,25 +10,33 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.chain.Peer;
 import tipfleet.control.AdminClient;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.net.ApiClient;
+import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.relay.Topology;
 import tipfleet.synthetic.FeedDestination;
 import tipfleet.synthetic.LedgerSettings;
 import tipfleet.synthetic.Publisher;
 
+@InBothReadModes
 class FeedSinksIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    @Parameter
+    private ReadMode mode;
+
     @Test
     void theTipMovesThoughEveryReplicaThatPullsFromTheFeedHasAFullDisk(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet = LocalFleet.open(FleetSettings.onFreePorts(folder, 9, 1));
+        try (LocalFleet fleet =
+                        LocalFleet.open(FleetSettings.onFreePorts(folder, 9, 1).withTipRead(mode));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             Set<String> sinks = firstSinks(fleet);
             for (LocalNode node : fleet.nodes()) {

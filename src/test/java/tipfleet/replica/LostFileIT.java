@@ -11,26 +11,34 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.blockfile.RandomBlocks;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.Hash;
 import tipfleet.net.ApiClient;
+import tipfleet.protocol.ReadMode;
 import tipfleet.publish.FeedClient;
 import tipfleet.publish.Receipt;
 import tools.jackson.databind.JsonNode;
 
+@InBothReadModes
 class LostFileIT {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private final RandomBlocks blocks = new RandomBlocks(1, 20, 50);
 
+    @Parameter
+    private ReadMode mode;
+
     @Test
     void anOldFileThatNoReplicaHasStopsNoNewBlockAndPostingRestoresIt(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 1, 1));
+        try (LocalFleet fleet =
+                        LocalFleet.start(FleetSettings.onFreePorts(folder, 1, 1).withTipRead(mode));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedClient feed = new FeedClient(api, fleet.feed().url());
             LocalNode replica = fleet.nodes(Role.REPLICA).getFirst();

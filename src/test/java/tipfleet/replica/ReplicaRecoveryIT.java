@@ -12,23 +12,30 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.net.ApiClient;
 import tipfleet.net.ApiException;
 import tipfleet.node.Folders;
+import tipfleet.protocol.ReadMode;
 import tipfleet.synthetic.Derived;
 import tipfleet.synthetic.FeedDestination;
 import tipfleet.synthetic.LedgerSettings;
 import tipfleet.synthetic.Publisher;
 import tools.jackson.databind.JsonNode;
 
+@InBothReadModes
 class ReplicaRecoveryIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final LedgerSettings LEDGER = LedgerSettings.of(7, 2_000, Duration.ofMillis(10));
     private static final String HISTORY = "/v1/accounts/" + new Derived(7).address(0) + "/transactions?limit=100";
+
+    @Parameter
+    private ReadMode mode;
 
     private LocalFleet fleet;
     private ApiClient api;
@@ -36,7 +43,7 @@ class ReplicaRecoveryIT {
 
     @BeforeEach
     void start(@TempDir Path folder) throws Exception {
-        fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1));
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1).withTipRead(mode));
         api = new ApiClient(fleet.credentials());
         replicas = fleet.nodes(Role.REPLICA);
     }
