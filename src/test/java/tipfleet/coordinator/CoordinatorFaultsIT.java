@@ -76,7 +76,7 @@ class CoordinatorFaultsIT {
     @Test
     void readsStopWithoutAQuorumAndResumeWithIt() throws Exception {
         LocalNode alone = fleet.leader();
-        List<LocalNode> followers = fleet.followers();
+        List<LocalNode> followers = fleet.others(alone);
         followers.forEach(LocalNode::kill);
         until("every lease has lapsed", () -> fleet.replicas.stream().allMatch(replica -> replica.answer() < 0));
         until("the survivor says so", () -> fleet.viewOf(alone).leader() == null);
@@ -92,8 +92,8 @@ class CoordinatorFaultsIT {
     @Test
     void anOldDiskAndALaggingNodeDoNotMoveTheTipBack() throws Exception {
         LocalNode onlyCopy = fleet.leader();
-        LocalNode lagging = fleet.followers().getFirst();
-        LocalNode forgetful = fleet.followers().getLast();
+        LocalNode lagging = fleet.others(onlyCopy).getFirst();
+        LocalNode forgetful = fleet.others(onlyCopy).getLast();
         byte[] backup = Files.readAllBytes(log(forgetful));
         lagging.kill();
         fleet.advance();
@@ -114,8 +114,9 @@ class CoordinatorFaultsIT {
 
     @Test
     void aWipedNodeRecoversAndTheOperatorCanWriteOffALostOne() throws Exception {
-        LocalNode wiped = fleet.followers().getFirst();
-        LocalNode lost = fleet.followers().getLast();
+        List<LocalNode> followers = fleet.followers();
+        LocalNode wiped = followers.getFirst();
+        LocalNode lost = followers.getLast();
         wiped.kill();
         Files.move(wiped.data(), folder.resolve("removed"));
         wiped.start();

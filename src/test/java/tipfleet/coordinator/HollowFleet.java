@@ -91,8 +91,12 @@ final class HollowFleet implements AutoCloseable {
     }
 
     List<LocalNode> followers() throws Exception {
-        LocalNode leader = leader();
-        return coordinators().stream().filter(node -> !node.equals(leader)).toList();
+        return others(leader());
+    }
+
+    /** For a story that gives each node a part: two questions about the leader can have an election between them. */
+    List<LocalNode> others(LocalNode chosen) {
+        return coordinators().stream().filter(node -> !node.equals(chosen)).toList();
     }
 
     FleetView viewOf(LocalNode node) throws Exception {
@@ -142,18 +146,9 @@ final class HollowFleet implements AutoCloseable {
 
     void addReplicas(int count, ReadMode mode) {
         for (int added = 0; added < count; added++) {
-            addReplica("replica-" + replicas.size(), mode);
+            String id = "replica-" + replicas.size();
+            replicas.add(new HollowReplica(id, mode, network, loops.next(), seats, gaps::recordValue));
         }
-    }
-
-    HollowReplica addReplica(String id) {
-        return addReplica(id, ReadMode.LEASE);
-    }
-
-    private HollowReplica addReplica(String id, ReadMode mode) {
-        HollowReplica replica = new HollowReplica(id, mode, network, loops.next(), seats, gaps::recordValue);
-        replicas.add(replica);
-        return replica;
     }
 
     /** Offers a child of {@code parent}, or a first block, and offers it again to each new leader. */

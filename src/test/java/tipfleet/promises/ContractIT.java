@@ -185,7 +185,7 @@ class ContractIT {
         Block head = tip;
         Block fork;
         // With one of two replicas paused, no new block gets its two durable copies.
-        fleet.signal("STOP", "replica-1");
+        fleet.pause("replica-1");
         try {
             for (int i = 0; i < AHEAD_OF_TIP; i++) {
                 head = ledger.after(head);
@@ -196,7 +196,7 @@ class ContractIT {
             fleet.publish(fork);
             assertThat(query("/v1/tip").at("/data/hash")).isEqualTo(held.hash());
         } finally {
-            fleet.signal("CONT", "replica-1");
+            fleet.resume("replica-1");
         }
         grow(fork, 1);
 

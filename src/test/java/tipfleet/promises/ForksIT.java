@@ -116,14 +116,14 @@ class ForksIT {
                     .filter(id -> !id.equals(leader))
                     .toList();
             for (String follower : followers) {
-                fleet.signal("STOP", follower);
+                fleet.pause(follower);
             }
             Thread.sleep(lease);
             assertAllRefuse();
             skipTo(lines, "event: unavailable");
 
             for (String follower : followers) {
-                fleet.signal("CONT", follower);
+                fleet.resume(follower);
             }
             assertThat(fleet.ids("replica")).allMatch(replica -> tipOn(replica).equals(sibling.hash()));
         }

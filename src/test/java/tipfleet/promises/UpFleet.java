@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -175,7 +176,29 @@ final class UpFleet implements AutoCloseable {
         processes.get(id).onExit().join();
     }
 
-    void signal(String name, String id) throws IOException, InterruptedException {
+    /** Returns once every thread has stopped, which on a busy machine is some time after the signal was sent. */
+    void pause(String id) throws IOException, InterruptedException {
+        signal("STOP", id);
+        Path threads = Path.of("/proc", Long.toString(processes.get(id).pid()), "task");
+        eventually(() -> anyRuns(threads), running -> !running);
+    }
+
+    void resume(String id) throws IOException, InterruptedException {
+        signal("CONT", id);
+    }
+
+    private static boolean anyRuns(Path threads) throws IOException {
+        try (DirectoryStream<Path> each = Files.newDirectoryStream(threads)) {
+            for (Path thread : each) {
+                if (!Files.readString(thread.resolve("status")).contains("T (stopped)")) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void signal(String name, String id) throws IOException, InterruptedException {
         shell("kill -%s %d".formatted(name, processes.get(id).pid()));
     }
 

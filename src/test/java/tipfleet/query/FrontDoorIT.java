@@ -155,8 +155,9 @@ class FrontDoorIT {
                 sendUnlessDropped(clients.getLast(), i % 50 == 0 ? pages : habits.get(i % habits.size()));
             }
 
+            soon().until(() ->
+                    send(port, Wire.request("GET", "/metrics")).body().contains("{reason=\"memory\"}"));
             soon().until(() -> send(port, TIP).status() == 200);
-            assertThat(send(port, Wire.request("GET", "/metrics")).body()).contains("{reason=\"memory\"}");
             assertThat(Files.readString(replica.log())).doesNotContain("OutOf");
         } finally {
             for (Wire client : clients) {
