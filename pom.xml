@@ -14,6 +14,8 @@
     <!-- Tests tagged "tools" need programs other than the JDK. The profile of that name adds them. -->
     <excludedGroups>tools</excludedGroups>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
+    <!-- How many *IT classes run at once: one for every eight cores, and at least one. -->
+    <it.forks>0.125C</it.forks>
   </properties>
 
   <dependencyManagement>
@@ -111,7 +113,20 @@
           </systemPropertyVariables>
         </configuration>
         <executions>
-          <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
+          <execution>
+            <id>side-by-side</id>
+            <goals><goal>integration-test</goal></goals>
+            <configuration>
+              <forkCount>${it.forks}</forkCount>
+              <excludedGroups>${excludedGroups},alone</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- Tests tagged "alone" time the fleet, so nothing runs beside them. -->
+          <execution>
+            <id>alone</id>
+            <goals><goal>integration-test</goal><goal>verify</goal></goals>
+            <configuration><groups>alone</groups></configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -15,6 +15,7 @@ import tipfleet.protocol.ReadMode;
 
 /** A short {@code tipfleet chaos} run in each read mode. For root, every kill is a power loss. A failed run's folder is kept, with its logs and timeline. */
 @Tag("tools")
+@Tag("alone")
 @InBothReadModes
 class ChaosIT {
     private static final String SCRIPT = """
