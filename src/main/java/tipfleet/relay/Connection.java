@@ -49,6 +49,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
         channel.pipeline()
                 .addLast(
+                        new Cork(),
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
                         new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0),

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Decides which chunks of one block to offer to which sink. Pure.
@@ -72,24 +73,31 @@ final class Offers<K> {
 
     /** Passes on the offers that are due. Each is made once. */
     void announce(BiConsumer<K, BitSet> offer) {
-        sinks.forEach((sink, told) -> {
-            BitSet news = new BitSet();
-            for (; told.ration > 0 && !neverOffered.isEmpty(); told.ration--) {
-                news.set(neverOffered.nextSetBit(0));
-                neverOffered.andNot(news);
-            }
-            tell(sink, told, news, offer);
-        });
-        if (neverOffered.isEmpty()) {
-            sinks.forEach((sink, told) -> tell(sink, told, (BitSet) held.clone(), offer));
+        boolean rationing = !neverOffered.isEmpty();
+        sinks.keySet().forEach(sink -> announceTo(sink, chunks -> offer.accept(sink, chunks)));
+        if (rationing && neverOffered.isEmpty()) {
+            announce(offer);
         }
     }
 
-    private void tell(K sink, Told told, BitSet chunks, BiConsumer<K, BitSet> offer) {
-        chunks.andNot(told.chunks);
-        if (!chunks.isEmpty()) {
-            told.chunks.or(chunks);
-            offer.accept(sink, chunks);
+    /** Like {@link #announce}, for one sink. */
+    void announceTo(K sink, Consumer<BitSet> offer) {
+        Told told = sinks.get(sink);
+        if (told == null) {
+            return;
+        }
+        BitSet news = new BitSet();
+        for (; told.ration > 0 && !neverOffered.isEmpty(); told.ration--) {
+            news.set(neverOffered.nextSetBit(0));
+            neverOffered.andNot(news);
+        }
+        if (neverOffered.isEmpty()) {
+            news.or(held);
+        }
+        news.andNot(told.chunks);
+        if (!news.isEmpty()) {
+            told.chunks.or(news);
+            offer.accept(news);
         }
     }
 }

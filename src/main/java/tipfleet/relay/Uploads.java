@@ -18,8 +18,11 @@ import tipfleet.ledger.Hash;
 final class Uploads implements Connection.Handler {
     static final int MAX_WANTS = 1024;
 
-    /** Offers are batched: one packet to every sink for every chunk would outnumber the packets that carry the block. */
-    static final Duration ANNOUNCE_GAP = Duration.ofMillis(4);
+    /**
+     * One packet to every sink for every chunk would outnumber the packets that carry the block. So offers ride with
+     * chunks, and a sink that is getting none hears of new ones only this often.
+     */
+    static final Duration ANNOUNCE_GAP = Duration.ofMillis(20);
 
     private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
     private static final int MAX_WAITING_REQUESTS = 16_384;
@@ -205,6 +208,7 @@ final class Uploads implements Connection.Handler {
         metrics.sentBytes.inc(bytes);
         sink.send(new Message.ChunkOut(share.digest, request.chunk(), share.file.region(request.chunk())));
         share.offers.requested(sink);
+        share.offers.announceTo(sink, chunks -> sink.send(new Message.Have(share.digest, chunks)));
         announceSoon.run();
     }
 

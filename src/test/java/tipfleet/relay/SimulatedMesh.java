@@ -5,6 +5,7 @@ import static tipfleet.relay.SpreadSimulation.CHUNK_BYTES;
 import static tipfleet.relay.SpreadSimulation.FEED;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -111,8 +112,13 @@ final class SimulatedMesh {
                 schedulers.get(sink).plan(network.nowNanos())) {
             int source = request.source();
             network.tell(sink, source, () -> {
-                network.send(source, sink, CHUNK_BYTES, () -> receive(sink, request));
+                BitSet riders = new BitSet();
                 offers(source, request.block()).requested(sink);
+                offers(source, request.block()).announceTo(sink, riders::or);
+                network.send(source, sink, CHUNK_BYTES, () -> {
+                    schedulers.get(sink).offered(source, request.block(), riders);
+                    receive(sink, request);
+                });
                 announce(source, request.block());
             });
         }
