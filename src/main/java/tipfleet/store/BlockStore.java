@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tipfleet.blockfile.BlockFile;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
@@ -73,12 +72,11 @@ public final class BlockStore implements AutoCloseable {
     }
 
     /**
-     * Verifies a staged file and stores it durably. Blocks may come in any order, and adding a stored block again
-     * replaces its file. The staged file is gone afterwards, whatever happens.
+     * Durably stores a staged file, which the caller has verified against the digest. Blocks may come in any order, and
+     * adding a stored block again replaces its file. The staged file is gone afterwards, whatever happens.
      */
     public void add(BlockInfo block, Path staged) throws IOException {
         try {
-            BlockFile.verify(staged, block);
             // The long sync happens here, where it holds up no other import.
             DurableFiles.sync(staged);
             shelf.add(block, staged);

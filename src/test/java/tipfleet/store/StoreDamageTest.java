@@ -212,18 +212,6 @@ class StoreDamageTest {
         assertWhole();
     }
 
-    @Test
-    void aDownloadThatFailsItsDigestIsNotStored() throws IOException {
-        EncodedBlock next = EncodedBlock.of(names.child(tip(), 5));
-        Path staged = store.stagingPath(next.info());
-        next.writeTo(staged);
-        Stores.flipBit(staged, 500);
-
-        assertThatThrownBy(() -> store.add(next.info(), staged)).hasMessageContaining("digest");
-        assertThat(staged).doesNotExist();
-        assertThat(store.has(next.info().hash())).isFalse();
-    }
-
     private void damageSomeFile() throws IOException {
         List<Path> files;
         try (Stream<Path> all = Files.walk(random.nextBoolean() ? folder.base() : folder.root())) {
