@@ -1,6 +1,5 @@
 package tipfleet.load;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -76,10 +75,10 @@ final class Balancer {
         }
 
         @Override
-        void responded(FullHttpResponse response, long nowMicros) {
+        void responded(Response response, long nowMicros) {
             target.probing = false;
             target.heardMicros = nowMicros;
-            if (response.status().code() != 200) {
+            if (response.status() != 200) {
                 eject(target);
             } else if (!target.inRotation) {
                 target.inRotation = true;

@@ -53,8 +53,10 @@ final class ClientThread {
         queries = new QueryMaker(workload, ledger.model(), random.split());
         tallies = new Tallies(times.firstMicros() / Tally.MICROS_PER_SECOND, seconds);
         exchanges = new Exchanges(settings.patience());
+        var response = new Response();
         targets = settings.replicas().stream()
-                .map(url -> new Target(url, target -> new Connection(target, loop, finished::completeExceptionally)))
+                .map(url -> new Target(
+                        url, target -> new Connection(target, loop, response, finished::completeExceptionally)))
                 .toList();
         balancer = new Balancer(targets, exchanges, random.split());
         judge = new Judge(ledger, queries, tallies, record);

@@ -3,14 +3,11 @@ package tipfleet.load;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.net.Transport;
@@ -18,26 +15,19 @@ import tipfleet.record.RecordClock;
 import tipfleet.record.Reply;
 
 /** A kept-alive connection to a replica, which carries one exchange at a time. */
-final class Connection extends ChannelInboundHandlerAdapter {
-    static final int MAX_BODY_BYTES = 1 << 20;
-
+final class Connection extends ByteToMessageDecoder {
     private final Target target;
     private final Consumer<Throwable> bugs;
+    private final Response response;
     private final Channel channel;
     private @Nullable Exchange current;
 
     /** Begins to connect. Call {@link #send} before returning to the loop. */
-    Connection(Target target, EventLoop loop, Consumer<Throwable> bugs) {
+    Connection(Target target, EventLoop loop, Response response, Consumer<Throwable> bugs) {
         this.target = target;
         this.bugs = bugs;
-        channel = Transport.client(
-                        loop,
-                        created -> created.pipeline()
-                                .addLast(
-                                        new HttpResponseDecoder(
-                                                new HttpDecoderConfig().setMaxChunkSize(MAX_BODY_BYTES)),
-                                        new HttpObjectAggregator(MAX_BODY_BYTES),
-                                        this))
+        this.response = response;
+        channel = Transport.client(loop, created -> created.pipeline().addLast(this))
                 .connect(target.address())
                 .channel();
         // Deferred, so that a connection which fails at once does not end its exchange inside the caller.
@@ -68,30 +58,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws ProtocolException {
         long nowMicros = RecordClock.nowMicros();
-        var response = (FullHttpResponse) message;
+        if (!response.readFrom(in)) {
+            return;
+        }
+        Exchange exchange = current;
+        if (exchange == null || in.isReadable()) {
+            throw new ProtocolException("a response that was not asked for");
+        }
+        current = null;
+        if (response.keepsAlive()) {
+            target.release(this);
+        } else {
+            channel.close();
+        }
         try {
-            Exchange exchange = current;
-            if (exchange == null || response.decoderResult().isFailure()) {
-                channel.close();
-                return;
-            }
-            current = null;
-            if (HttpUtil.isKeepAlive(response)) {
-                target.release(this);
-            } else {
-                channel.close();
-            }
             exchange.end(response, nowMicros);
         } catch (RuntimeException | Error e) {
             bugs.accept(e);
-        } finally {
-            response.release();
         }
     }
 
-    /** A reset, or a response cut short: the exchange ends when the channel has closed. */
+    /** A reset, or a malformed response: the exchange ends when the channel has closed. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         channel.close();

@@ -1,6 +1,5 @@
 package tipfleet.load;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import tipfleet.record.Reply;
 
 /** One GET at one replica. It ends exactly once, with a response or without, and may be found slow before that. */
@@ -20,7 +19,7 @@ abstract class Exchange {
         return ended;
     }
 
-    final void end(FullHttpResponse response, long nowMicros) {
+    final void end(Response response, long nowMicros) {
         ended = true;
         responded(response, nowMicros);
     }
@@ -30,7 +29,7 @@ abstract class Exchange {
         unanswered(reason, nowMicros);
     }
 
-    abstract void responded(FullHttpResponse response, long nowMicros);
+    abstract void responded(Response response, long nowMicros);
 
     abstract void unanswered(Reply.None reason, long nowMicros);
 

@@ -1,6 +1,6 @@
 package tipfleet.load;
 
-import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.model.AnswerChecker;
 import tipfleet.model.ModelBlock;
@@ -37,7 +37,6 @@ final class Judge {
     private final QueryMaker queries;
     private final Tallies tallies;
     private final @Nullable RecordWriter record;
-    private final byte[] body = new byte[Connection.MAX_BODY_BYTES];
     private String lastBlockHeader = "";
     private @Nullable ModelBlock lastBlock;
 
@@ -54,19 +53,16 @@ final class Judge {
     }
 
     /** An answer ends the request if it is still {@code awaited}. */
-    Outcome judge(
-            Exchange exchange, Question question, int chain, boolean awaited, FullHttpResponse response, long now) {
-        int status = response.status().code();
-        int length = response.content().readableBytes();
-        response.content().readBytes(body, 0, length);
+    Outcome judge(Exchange exchange, Question question, int chain, boolean awaited, Response response, long now) {
+        int status = response.status();
         if (status != 200 && status != 404 && status != 409) {
-            unanswered(exchange, question, chain, Replies.classify(status, response.headers()::get, body, length), now);
+            unanswered(exchange, question, chain, classify(response), now);
             return Outcome.NO_ANSWER;
         }
-        ModelBlock tip = blockNamed(response.headers().get(FollowedLedger.BLOCK_HEADER, ""));
+        ModelBlock tip = blockNamed(Objects.requireNonNullElse(response.header(FollowedLedger.BLOCK_HEADER), ""));
         Verdict verdict = tip == null
                 ? new Verdict.Wrong("the answer names no block of this ledger")
-                : checker.check(question.query(), tip, status, body, length);
+                : checker.check(question.query(), tip, status, response.body(), response.length());
         String note = "";
         switch (verdict) {
             case Verdict.Right(var nextPage) when nextPage != null -> queries.offerNextPage(nextPage);
@@ -74,7 +70,7 @@ final class Judge {
             case Verdict.Wrong(var problem) -> note = fault(Count.WRONG, exchange, question, problem);
         }
         if (record != null) {
-            Reply reply = Replies.classify(status, response.headers()::get, body, length);
+            Reply reply = tip != null && note.isEmpty() ? rightAnswer(response, tip) : classify(response);
             var recorded = note.isEmpty() ? Attempt.Verdict.RIGHT : Attempt.Verdict.WRONG;
             record.write(attempt(exchange, question, chain, now, awaited, reply, recorded, note));
         }
@@ -107,6 +103,23 @@ final class Judge {
                     Attempt.Verdict.UNCHECKED,
                     ""));
         }
+    }
+
+    /** The model has vouched for the body and the block that it names, so neither is parsed again. */
+    private static Reply rightAnswer(Response response, ModelBlock tip) {
+        try {
+            return new Reply.Answer(
+                    response.status(),
+                    new BlockName(tip.header().height(), tip.header().hash()),
+                    Long.parseLong(response.header("Ledger-Epoch")),
+                    Fingerprint.of(response.body(), response.length()));
+        } catch (NumberFormatException e) {
+            return classify(response);
+        }
+    }
+
+    private static Reply classify(Response response) {
+        return Replies.classify(response.status(), response::header, response.body(), response.length());
     }
 
     private boolean checkOrder(Exchange exchange, Question question, ModelBlock tip, long now) {

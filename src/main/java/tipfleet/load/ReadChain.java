@@ -1,6 +1,5 @@
 package tipfleet.load;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
 import tipfleet.model.Query;
 import tipfleet.record.Attempt;
@@ -58,7 +57,7 @@ final class ReadChain {
         }
 
         @Override
-        void responded(FullHttpResponse response, long nowMicros) {
+        void responded(Response response, long nowMicros) {
             judge.judge(this, question, chain, true, response, nowMicros);
             moveOn();
         }

@@ -1,6 +1,5 @@
 package tipfleet.load;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import tipfleet.model.Query;
@@ -121,7 +120,7 @@ final class Requests {
         }
 
         @Override
-        void responded(FullHttpResponse response, long nowMicros) {
+        void responded(Response response, long nowMicros) {
             target.heardMicros = nowMicros;
             Judge.Outcome outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
             if (outcome == Judge.Outcome.NO_ANSWER) {
