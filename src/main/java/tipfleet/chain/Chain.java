@@ -45,8 +45,15 @@ public record Chain(
     /** A replica that falls further behind than this reads the settled log from a peer. */
     static final int RECENT_SETTLED = 64;
 
+    /** Replicas stop importing at half this many unapplied entries, and one move of the tip settles fewer than half. */
+    private static final int MAX_RECENT_SETTLED = 2_048;
+
     /** The block that the tree hangs from. */
     public record Root(long height, Hash hash) {}
+
+    /** Tells apart two chains of one version, of which one comes from a history that the coordinator has lost. */
+    public record Mark(
+            long version, @Nullable Hash head, @Nullable Hash tip) {}
 
     public Chain {
         blocks = List.copyOf(blocks);
@@ -66,6 +73,33 @@ public record Chain(
     /** The tip's order; 0, which is below every order, before the first tip. */
     public long tipOrder() {
         return tip == null ? 0 : inTree(tip.block().hash()).order();
+    }
+
+    public Mark mark() {
+        return new Mark(
+                version,
+                blocks.isEmpty() ? null : blocks.getLast().hash(),
+                tip == null ? null : tip.block().hash());
+    }
+
+    /** Whether this chain has served the other's tip and gone on, so that taking its place moves no tip back. */
+    public boolean supersedes(Chain other) {
+        if (root == null || epoch() <= other.epoch() || settledCount < other.settledCount) {
+            return false;
+        } else if (other.tip == null) {
+            return true;
+        }
+        BlockInfo theirs = other.tip.block();
+        Registered entry = find(theirs.hash());
+        return entry == null
+                ? known(theirs.hash()) != null || theirs.height() <= root.height()
+                : entry.served() && entry.order() <= tipOrder();
+    }
+
+    /** This chain in the place of another. It counts as a fork, since orders that meant the other's blocks are void. */
+    public Chain replacing(Chain other) {
+        long next = Math.max(version, other.version) + 1;
+        return new Chain(next, root, blocks, tip, next, settledCount, recentSettled);
     }
 
     /** Looks in the tree. */
@@ -150,16 +184,20 @@ public record Chain(
     }
 
     /** The event that makes a successor the tip. The final height never falls, even when a fork lowers the tip. */
-    public ChainEvent.TipMoved moveTip(Hash successor, int forkWindow) {
+    public ChainEvent.TipMoved moveTip(Hash successor, int forkWindow, long applied) {
         long finalHeight = inTree(successor).height() - forkWindow;
-        return new ChainEvent.TipMoved(successor, tip == null ? finalHeight : Math.max(finalHeight, tip.finalHeight()));
+        return new ChainEvent.TipMoved(
+                successor,
+                tip == null ? finalHeight : Math.max(finalHeight, tip.finalHeight()),
+                Math.min(applied, settledCount));
     }
 
     /** Applies an event that {@link #judge} allowed or {@link #moveTip} made, at this version. */
     public Chain apply(ChainEvent event) {
         return switch (event) {
             case ChainEvent.BlockRegistered(BlockInfo block) -> withBlock(block);
-            case ChainEvent.TipMoved(Hash block, long finalHeight) -> withTip(block, finalHeight);
+            case ChainEvent.TipMoved(Hash block, long finalHeight, long applied) ->
+                withTip(block, finalHeight, applied);
         };
     }
 
@@ -185,7 +223,7 @@ public record Chain(
         }
     }
 
-    private Chain withTip(Hash hash, long finalHeight) {
+    private Chain withTip(Hash hash, long finalHeight, long applied) {
         Registered next = inTree(hash);
         if (root == null || !successors().contains(next) || next.height() <= finalHeight) {
             throw new IllegalStateException("block " + next.block() + " cannot follow the tip " + tip);
@@ -211,8 +249,8 @@ public record Chain(
                 settled.add(new Settled(count++, entry.block(), !onBranch));
             }
         }
-        // All the entries of one step are kept, however many: no replica could have learned them earlier.
-        int kept = Math.min(settled.size(), Math.max(RECENT_SETTLED, (int) (count - settledCount)));
+        // An entry that no replica has stored is nowhere else, and a restart of them all would lose it.
+        int kept = Math.min(settled.size(), Math.clamp(count - applied, RECENT_SETTLED, MAX_RECENT_SETTLED));
         List<Settled> recent = settled.subList(settled.size() - kept, settled.size());
         Tip moved = new Tip(epoch() + 1, next.block(), finalHeight);
         return new Chain(version + 1, base, tree, moved, lastFork, count, recent);

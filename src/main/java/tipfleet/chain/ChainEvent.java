@@ -6,5 +6,10 @@ import tipfleet.ledger.Hash;
 public sealed interface ChainEvent {
     record BlockRegistered(BlockInfo block) implements ChainEvent {}
 
-    record TipMoved(Hash block, long finalHeight) implements ChainEvent {}
+    /**
+     * The tip has moved to this block.
+     *
+     * @param applied how many entries of the settled log every holder of the block has stored
+     */
+    record TipMoved(Hash block, long finalHeight, long applied) implements ChainEvent {}
 }

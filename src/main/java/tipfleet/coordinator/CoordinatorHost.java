@@ -87,6 +87,12 @@ final class CoordinatorHost {
             if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event) && event instanceof ChainEvent.TipMoved) {
                 tipSinceNanos = now;
             }
+            if (outcome instanceof Outcome.ChainReplaced && command instanceof Command.AdoptChain adoption) {
+                LOG.warn(
+                        "the log had lost tips, as happens when most coordinator disks are old; took them up to epoch {} from {}",
+                        adoption.chain().epoch(),
+                        adoption.from());
+            }
             CompletableFuture<Outcome> asked = command instanceof Command.Drain drain ? drains.remove(drain) : null;
             if (asked != null) {
                 asked.complete(outcome);

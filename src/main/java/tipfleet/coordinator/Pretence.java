@@ -37,7 +37,8 @@ final class Pretence {
                         .map(Registered::order)
                         .filter(order -> order >= tipOrder)
                         .toList(),
-                true);
+                true,
+                chain.settledCount());
     }
 
     private static Hash randomHash() {

@@ -127,7 +127,7 @@ final class Rehearsal implements Effects {
                 () -> coordinator.fromReplica(this, sent(CoordinatorLinks.REPLICA_SERVICE.up(), message), now));
 
         StandIn(String id) {
-            session = new ReplicaSession(Pretence.peer(id), 1, ReadMode.LEASE, 0, this);
+            session = new ReplicaSession(Pretence.peer(id), 1, ReadMode.LEASE, Chain.EMPTY, this);
             chainChanged(Chain.EMPTY);
         }
 
@@ -152,7 +152,7 @@ final class Rehearsal implements Effects {
         public void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal) {}
 
         @Override
-        public void epochReached(long epoch) {}
+        public void epochReached(Chain chain) {}
 
         @Override
         public void left() {}

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.net.Codec;
+import tipfleet.node.Frames;
 import tipfleet.raft.LogImage.Entry;
 import tipfleet.raft.LogImage.Position;
 import tipfleet.raft.LogImage.Snapshot;
@@ -20,7 +21,7 @@ import tipfleet.raft.LogImage.Snapshot;
  * snapshot rewrites it, which is what keeps it bounded.
  */
 final class DurableLog {
-    private static final byte[] FORMAT = "tipfleet raft log, version 1".getBytes(UTF_8);
+    private static final byte[] FORMAT = "tipfleet raft log, version 2".getBytes(UTF_8);
     private static final Codec<Change> CODEC = new Codec<>(Change.class);
 
     /** Sets the term and vote, then replaces every entry above {@code keptIndex}. Only the first has a snapshot. */

@@ -80,7 +80,6 @@ final class Importer implements AutoCloseable {
             BlockStore store,
             Relay relay,
             Network network,
-            EpochFile epochs,
             Stalls stalls,
             ImportPlan.Limits limits,
             Consumer<Progress> onProgress) {
@@ -93,7 +92,7 @@ final class Importer implements AutoCloseable {
                 this::thenPlan,
                 page -> unapplied =
                         Stream.concat(unapplied.stream(), page.stream()).toList());
-        merger = new Merger(store, epochs, () -> thenPlan(() -> {}));
+        merger = new Merger(store, () -> thenPlan(() -> {}));
     }
 
     void start() {

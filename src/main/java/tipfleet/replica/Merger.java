@@ -21,7 +21,6 @@ final class Merger implements AutoCloseable {
     private static final long SCRUB_BYTES_PER_SECOND = 2_000_000;
 
     private final BlockStore store;
-    private final EpochFile epochs;
     private final Runnable onProgress;
     private final Thread thread =
             LowPriority.threads("merge", Priorities.MERGE_NICE).newThread(this::run);
@@ -31,9 +30,8 @@ final class Merger implements AutoCloseable {
     private volatile boolean closed;
     private long nextScrubNanos = System.nanoTime() + IDLE.toNanos();
 
-    Merger(BlockStore store, EpochFile epochs, Runnable onProgress) {
+    Merger(BlockStore store, Runnable onProgress) {
         this.store = store;
-        this.epochs = epochs;
         this.onProgress = onProgress;
     }
 
@@ -79,7 +77,6 @@ final class Merger implements AutoCloseable {
                 }
                 news.drainPermits();
             }
-            epochs.flush();
         } catch (InterruptedException e) {
             throw new IllegalStateException("nothing interrupts the merger", e);
         }
@@ -87,7 +84,6 @@ final class Merger implements AutoCloseable {
 
     /** Returns whether there may be more to do at once. */
     private boolean step() {
-        epochs.flush();
         try {
             boolean progressed = store.recover() || settleNext();
             trouble = null;

@@ -36,7 +36,7 @@ public final class Replica implements AutoCloseable {
     private final Resources parts;
     private final ReplicaSettings settings;
     private final BlockStore store;
-    private final EpochFile epochs;
+    private final ChainFile chainFile;
     private final Relay relay;
     private final Importer importer;
     private final SessionHost session;
@@ -56,7 +56,7 @@ public final class Replica implements AutoCloseable {
         CompletableFuture<Importer> repairer = new CompletableFuture<>();
         store = parts.add(
                 BlockStore.open(data.path(), settings.store(), () -> repairer.thenAccept(Importer::storeDamaged)));
-        epochs = new EpochFile(data.resolve("epoch"), settings.forgetEpoch());
+        chainFile = parts.add(new ChainFile(data.resolve("chain")));
         report = new ProgressReport(settings.id(), metrics);
         this.warmUp = warmUp;
 
@@ -68,12 +68,12 @@ public final class Replica implements AutoCloseable {
         }
         relay = parts.add(Relay.start(
                 network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
-        importer =
-                parts.add(new Importer(store, relay, network, epochs, stalls, settings.retention(), this::progressed));
+        importer = parts.add(new Importer(store, relay, network, stalls, settings.retention(), this::progressed));
 
         EventLoop control = loops.control().next();
         Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());
-        session = new SessionHost(self, settings.readMode(), epochs.reached(), control, store, new Wiring());
+        session = new SessionHost(
+                self, settings.readMode(), chainFile.read(settings.forgetEpoch()), control, store, new Wiring());
         queries = QueryServer.start(
                 new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
                 QueryLimits.DEFAULT,
@@ -138,8 +138,8 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-        public void epochReached(long epoch) {
-            epochs.reach(epoch);
+        public void epochReached(Chain chain) {
+            chainFile.store(chain);
         }
     }
 

@@ -39,7 +39,7 @@ final class SessionHost {
         /** A new tip may be admitted now, or is about to be. */
         void tipChanged();
 
-        void epochReached(long epoch);
+        void epochReached(Chain chain);
     }
 
     private final String id;
@@ -53,12 +53,12 @@ final class SessionHost {
     private long chainEpoch;
     private long permitEpoch;
 
-    SessionHost(Peer self, ReadMode mode, long highestEpoch, EventLoop loop, BlockStore store, Listener listener) {
+    SessionHost(Peer self, ReadMode mode, Chain newestHeard, EventLoop loop, BlockStore store, Listener listener) {
         this.id = self.id();
-        this.highestEpoch = highestEpoch;
+        this.highestEpoch = newestHeard.epoch();
         this.loop = loop;
         this.listener = listener;
-        session = new ReplicaSession(self, new SecureRandom().nextLong(), mode, highestEpoch, new Effects());
+        session = new ReplicaSession(self, new SecureRandom().nextLong(), mode, newestHeard, new Effects());
         timer = new DeadlineTimer(loop, session::nextDeadlineNanos, session::tick);
         gate = new Gate(store, callback -> submit(now -> session.confirm(callback, now)));
     }
@@ -129,18 +129,19 @@ final class SessionHost {
                 LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
                 if (refusal == Confirmation.Refusal.EPOCH_REGRESSED) {
                     LOG.error(
-                            "{}: {}. Restore the coordinator's newer disks, or restart with --forget-epoch {}",
+                            "{}: {}. It has gone another way since. Wait for it to pass epoch {}, or restart with --forget-epoch {}",
                             id,
                             refusal.message(),
+                            highestEpoch,
                             highestEpoch);
                 }
             }
         }
 
         @Override
-        public void epochReached(long epoch) {
-            highestEpoch = epoch;
-            listener.epochReached(epoch);
+        public void epochReached(Chain chain) {
+            highestEpoch = chain.epoch();
+            listener.epochReached(chain);
         }
 
         @Override

@@ -54,7 +54,7 @@ public final class GrowingChain {
     }
 
     public BlockInfo serve(BlockInfo block) {
-        chain = chain.apply(chain.moveTip(block.hash(), forkWindow));
+        chain = chain.apply(chain.moveTip(block.hash(), forkWindow, chain.settledCount()));
         return block;
     }
 }

@@ -57,7 +57,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
         this.loop = loop;
         this.gaps = gaps;
         this.session = new ReplicaSession(
-                Pretence.peer(id), ThreadLocalRandom.current().nextLong(), mode, 0, this);
+                Pretence.peer(id), ThreadLocalRandom.current().nextLong(), mode, Chain.EMPTY, this);
         this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
         loop.execute(() -> chainChanged(newest));
     }
@@ -127,7 +127,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     public void standingChanged(ReplicaState state, Confirmation.Refusal refusal) {}
 
     @Override
-    public void epochReached(long epoch) {}
+    public void epochReached(Chain chain) {}
 
     @Override
     public void left() {}

@@ -64,7 +64,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     }
 
     synchronized void moveTip(Hash block) {
-        apply(chain.moveTip(block, FORK_WINDOW));
+        apply(chain.moveTip(block, FORK_WINDOW, chain.settledCount()));
         settled = Stream.concat(settled.stream(), chain.recentSettled().stream())
                 .distinct()
                 .toList();

@@ -67,6 +67,41 @@ class RestartsIT {
         }
     }
 
+    /** Only the two disks that go back ever had the later tips. The replica that is likeliest to be heard knows none. */
+    @Test
+    void twoOldCoordinatorDisksAndALaggingThirdGetTheirTipsBackFromTheReplicas(@TempDir Path directory)
+            throws Exception {
+        try (var running =
+                new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none", "--tip-read", mode)) {
+            fleet = running;
+            tip = ledger.first(0);
+            fleet.publishAndAwaitTip(tip);
+            fleet.ids("replica").forEach(this::answersOf);
+            List<String> coordinators = fleet.ids("coordinator");
+            awaitReady(coordinators);
+            List<String> restored = coordinators.subList(1, 3);
+            fleet.kill(coordinators.getFirst());
+            List<Path> oldDisks = List.of(fleet.copyData(restored.get(0)), fleet.copyData(restored.get(1)));
+            fleet.kill("replica-0");
+            Block abandoned = grow(tip, 2);
+            grow(abandoned.parent(), PAST_THE_FORK_WINDOW);
+            List<String> before = answersOf("replica-1");
+
+            restored.forEach(fleet::kill);
+            fleet.restoreData(restored.get(0), oldDisks.get(0));
+            fleet.restoreData(restored.get(1), oldDisks.get(1));
+            fleet.restart("replica-0");
+            for (String coordinator : coordinators) {
+                fleet.restart(coordinator);
+            }
+
+            assertThat(fleet.ids("replica"))
+                    .allSatisfy(replica -> assertThat(answersOf(replica)).isEqualTo(before));
+            assertThat(Http.JSON.readTree(fleet.export(abandoned.hash()).out())).isEqualTo(abandoned.json());
+            grow(tip, 1);
+        }
+    }
+
     private List<String> carryOnAfterAReplicaAndThenTheLeaderAreKilled() {
         fleet.ids("replica").forEach(this::answersOf);
         String leader = fleet.leader();
@@ -96,6 +131,10 @@ class RestartsIT {
         for (String node : nodes) {
             fleet.restart(node);
         }
+        awaitReady(nodes);
+    }
+
+    private void awaitReady(List<String> nodes) {
         for (String node : nodes) {
             UpFleet.eventually(
                     () -> Http.get(fleet.url(node).resolve("/health/ready")).status(), status -> status == 200);

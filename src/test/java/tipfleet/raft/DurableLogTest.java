@@ -14,6 +14,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ledger.Bytes;
+import tipfleet.node.Frames;
 import tipfleet.raft.LogImage.Entry;
 import tipfleet.raft.LogImage.Position;
 import tipfleet.raft.LogImage.Snapshot;
@@ -88,7 +89,7 @@ class DurableLogTest {
 
     @Test
     void anotherVersionIsRefusedAndNotTakenForDamage() {
-        file.content = Frames.frame("tipfleet raft log, version 2".getBytes(UTF_8));
+        file.content = Frames.frame("tipfleet raft log, version 3".getBytes(UTF_8));
         assertThatThrownBy(() -> open(file)).hasMessageContaining("format");
     }
 

@@ -19,7 +19,6 @@ import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.net.ApiClient;
-import tipfleet.net.ApiException;
 import tipfleet.node.Folders;
 import tipfleet.protocol.ReadMode;
 import tipfleet.synthetic.Derived;
@@ -71,7 +70,8 @@ class ReplicaRecoveryIT {
     }
 
     @Test
-    void aCoordinatorThatHasGoneBackIsNotFollowedUntilTheOperatorSaysSo(@TempDir Path backups) throws Exception {
+    void aCoordinatorThatHasGoneBackGetsItsTipsFromTheReplicasUnlessTheOperatorSaysOtherwise(@TempDir Path backups)
+            throws Exception {
         LocalNode coordinator = fleet.nodes(Role.COORDINATOR).getFirst();
         LocalNode replica = replicas.getFirst();
         publish(2);
@@ -80,22 +80,28 @@ class ReplicaRecoveryIT {
         copy(coordinator.data(), backups.resolve("old"));
         coordinator.start();
         publish(3);
-        assertThat(answer(replica, "/v1/tip")).isNotEqualTo(oldTip);
+        JsonNode newTip = answer(replica, "/v1/tip");
+        assertThat(newTip).isNotEqualTo(oldTip);
+        answer(replicas.getLast(), "/v1/tip");
 
         fleet.feed().kill();
-        coordinator.kill();
-        Folders.delete(coordinator.data());
-        copy(backups.resolve("old"), coordinator.data());
-        coordinator.start();
-        await().atMost(PATIENCE).until(() -> refusal(replica).equals("epoch_regressed"));
+        replicas.forEach(LocalNode::stop);
+        restore(coordinator, backups.resolve("old"));
+        replicas.forEach(LocalNode::start);
+        assertThat(answer(replica, "/v1/tip")).isEqualTo(newTip);
+        assertThat(coordinator.log()).content().contains("the log had lost tips");
 
-        replica.stop();
-        replica.start();
-        await().atMost(PATIENCE).until(() -> refusal(replica).equals("epoch_regressed"));
-
-        replica.stop();
-        replica.start(builder -> builder.command().addAll(List.of("--forget-epoch", "5")));
+        replicas.forEach(LocalNode::stop);
+        restore(coordinator, backups.resolve("old"));
+        replicas.forEach(node -> node.start(builder -> builder.command().addAll(List.of("--forget-epoch", "5"))));
         assertThat(answer(replica, "/v1/tip")).isEqualTo(oldTip);
+    }
+
+    private static void restore(LocalNode node, Path backup) throws IOException, InterruptedException {
+        node.kill();
+        Folders.delete(node.data());
+        copy(backup, node.data());
+        node.start();
     }
 
     private void publish(int blocks) throws InterruptedException {
@@ -119,16 +125,6 @@ class ReplicaRecoveryIT {
                 .pollDelay(Duration.ZERO)
                 .ignoreExceptions()
                 .until(() -> api.get(replica.url().resolve(path), JsonNode.class, PATIENCE), _ -> true);
-    }
-
-    private String refusal(LocalNode replica) throws InterruptedException {
-        try {
-            return "answered " + api.get(replica.url().resolve("/v1/tip"), JsonNode.class, PATIENCE);
-        } catch (ApiException e) {
-            return e.code();
-        } catch (IOException e) {
-            return "unreachable";
-        }
     }
 
     private static void copy(Path from, Path to) throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
 import tipfleet.chain.Settled;
 import tipfleet.protocol.replica.Stock;
 
@@ -19,7 +20,7 @@ final class Disk {
     final Set<BlockInfo> archive = new HashSet<>();
     final List<BlockInfo> owed = new ArrayList<>();
     long applied;
-    long highestEpoch;
+    Chain newestHeard = Chain.EMPTY;
 
     Stock stock(List<Settled> unapplied) {
         return new Stock(applied, unapplied, Set.copyOf(files), List.copyOf(owed));
@@ -64,7 +65,7 @@ final class Disk {
         copy.archive.addAll(archive);
         copy.owed.addAll(owed);
         copy.applied = applied;
-        copy.highestEpoch = highestEpoch;
+        copy.newestHeard = newestHeard;
         return copy;
     }
 }

@@ -254,6 +254,21 @@ class FleetStoriesTest {
     }
 
     @Test
+    void wholeFleetRestartsWhileEveryReplicaIsFarBehindWithItsMerges() {
+        Setup usual = Setup.of(3, ReadMode.LEASE);
+        ImportPlan.Limits roomy = new ImportPlan.Limits(16, 1_000 * Ledger.BLOCK_BYTES);
+        world = World.serving(new Setup(3, 3, usual.readModes(), usual.policy(), roomy, false, SECOND), 1);
+        world.replicas.forEach(replica -> replica.importer.stopMerging());
+        world.publish(150);
+
+        new Faults(world).powerCut().run();
+
+        world.awaitCalm(30 * SECOND);
+        world.publish(20);
+        assertThat(world.raft.chain().recentSettled()).hasSize(64);
+    }
+
+    @Test
     void fleetThatOnlyConfirmsSchedulesNothing() {
         start(3, ReadMode.CONFIRM);
 

@@ -21,6 +21,8 @@ final class Importer {
     private List<Settled> unapplied = List.of();
     private boolean fetching;
     private boolean merging;
+    private boolean readingLog;
+    private boolean mergesStopped;
     private int stalls;
 
     Importer(World world, ReplicaHost host, Disk disk) {
@@ -40,6 +42,11 @@ final class Importer {
         return () -> stalls--;
     }
 
+    /** This incarnation goes on importing, and applies no settled entry. */
+    void stopMerging() {
+        mergesStopped = true;
+    }
+
     void plan() {
         ImportPlan plan = ImportPlan.of(chain, disk.stock(unapplied), world.setup.limits());
         unapplied = plan.unapplied();
@@ -54,14 +61,28 @@ final class Importer {
         if (!fetching && !plan.fetch().isEmpty()) {
             fetch(plan.fetch());
         }
-        if (!merging && !unapplied.isEmpty()) {
+        if (!merging && !mergesStopped && !unapplied.isEmpty()) {
             merge(unapplied.getFirst());
         }
     }
 
     private void readPeersLog() {
-        unapplied = new ArrayList<>(world.raft.settledLog.subList(0, (int) chain.settledCount()));
-        host.after(5 * MILLISECOND, this::plan);
+        long known = disk.applied + unapplied.size();
+        long applied = world.replicas.stream()
+                .filter(ReplicaHost::isRunning)
+                .mapToLong(peer -> peer.disk.applied)
+                .max()
+                .orElse(0);
+        if (applied > known) {
+            unapplied = new ArrayList<>(world.raft.settledLog.subList(0, (int) applied));
+        }
+        if (!readingLog) {
+            readingLog = true;
+            host.after(applied > known ? 5 * MILLISECOND : RETRY, () -> {
+                readingLog = false;
+                plan();
+            });
+        }
     }
 
     private void fetch(List<BlockInfo> wanted) {

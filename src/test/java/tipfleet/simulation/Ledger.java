@@ -47,6 +47,11 @@ final class Ledger {
         node.run(() -> node.coordinator.feedLinkOpened(link));
     }
 
+    /** Follows the next leader, whatever its term, as the feed does once its links have closed. */
+    void forgetLeader() {
+        term = 0;
+    }
+
     BlockInfo extend() {
         return make(head);
     }

@@ -29,7 +29,8 @@ enum PlantedBug {
             "Grants",
             "ReplicaState state = joining",
             "ReplicaState state = member.committedState == ReplicaState.SERVING ? ReplicaState.SERVING : joining")),
-    NEW_LEADER_SKIPS_THE_WAIT_FOR_F(leader("Grants", "log.tipStartsBy()", "Timing.LONG_AGO")),
+    NEW_LEADER_SKIPS_THE_WAIT_FOR_F(
+            leader("Grants", "this.notBefore = log.tipStartsBy()", "this.notBefore = Timing.LONG_AGO")),
     NEW_LEADER_SKIPS_INHERITED_LEASES(leader("Fleet", "electedAt + Timing.atMost(Timing.LEASE)", "electedAt")),
     NEW_LEADER_SKIPS_LEASES_OF_THE_REMOVED(leader("Fleet", "log.lingeringLeaseEnd(entry.id())", "electedAt")),
     NO_QUORUM_ROUND(leader("Grants", "effects.startRound(term, ++round);", "roundConfirmed(++round, now);")),

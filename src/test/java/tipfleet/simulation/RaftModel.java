@@ -29,7 +29,7 @@ final class RaftModel {
     boolean hostile;
 
     private final Scheduler scheduler;
-    private final ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+    private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
     private final Deque<Proposal> uncommitted = new ArrayDeque<>();
     private final List<Runnable> stalledRounds = new ArrayList<>();
     private CoordinatorHost leader;
@@ -72,6 +72,17 @@ final class RaftModel {
             stalledRounds.add(() -> node.after(latency(1.3, 4), () -> node.roundConfirmed(roundTerm, round)));
             progress();
         }
+    }
+
+    /** What Raft rules out and old disks do: the log ends earlier than it did. No node may be running. */
+    void forgetAfter(int entries) {
+        log.subList(entries, log.size()).clear();
+        uncommitted.clear();
+        state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+        log.forEach(state::apply);
+        snapshot = state.snapshot();
+        snapshotIndex = entries;
+        term = state.term();
     }
 
     /** Rounds go on, and nothing commits. Returns the cure. */

@@ -40,7 +40,7 @@ final class ReplicaHost extends Host implements SessionEffects {
         readMode = world.setup.readModes().get(index % world.setup.readModes().size());
         Endpoint endpoint = new Endpoint(name, 1);
         Peer self = new Peer(name, endpoint, endpoint);
-        session = new ReplicaSession(self, scheduler.random.nextLong(), readMode, disk.highestEpoch, this);
+        session = new ReplicaSession(self, scheduler.random.nextLong(), readMode, disk.newestHeard, this);
         importer = new Importer(world, this, disk);
         run(importer::plan);
         awaitQuery();
@@ -109,8 +109,10 @@ final class ReplicaHost extends Host implements SessionEffects {
     }
 
     @Override
-    public void epochReached(long epoch) {
-        after(scheduler.millis(1, 500), () -> disk.highestEpoch = Math.max(disk.highestEpoch, epoch));
+    public void epochReached(Chain chain) {
+        after(
+                scheduler.millis(1, 500),
+                () -> disk.newestHeard = chain.epoch() > disk.newestHeard.epoch() ? chain : disk.newestHeard);
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class Coordinator {
             feeds.committed(term, command, outcome, log.chain(), leader.tipStartsIn(now));
         } else if (log.state().term() == term) {
             leader = new Leader(term, election.at(), policy, log, effects);
-            replicaLinks.announceToAll(term, now);
+            replicaLinks.announceToAll(leader.announcement(now));
             feeds.announce(term);
         }
     }
@@ -87,7 +87,7 @@ public final class Coordinator {
     public void replicaLinkOpened(Outbox<ToReplica> link, long now) {
         replicaLinks.opened(link);
         if (leader != null) {
-            link.send(new ToReplica.Announce(leader.term(), now));
+            link.send(leader.announcement(now));
         }
     }
 
@@ -130,7 +130,7 @@ public final class Coordinator {
     public void tick(long now) {
         if (leader != null) {
             leader.advance(now);
-            replicaLinks.remindTheQuiet(leader.term(), now);
+            replicaLinks.remindTheQuiet(leader.announcement(now));
         }
     }
 

@@ -61,6 +61,9 @@ final class Feeds {
         if (outcome instanceof Outcome.ChainAdvanced advanced) {
             ChainUpdate update = new ChainUpdate.Events(chain.version() - 1, List.of(advanced.event()));
             subscribers.keySet().forEach(link -> link.send(new ToFeed.ChainChanged(term, update, tipStartsIn)));
+        } else if (outcome instanceof Outcome.ChainReplaced) {
+            ToFeed copy = new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), tipStartsIn);
+            subscribers.keySet().forEach(link -> link.send(copy));
         }
         if (command instanceof Command.RegisterBlock register) {
             Verdict verdict = outcome instanceof Outcome.NotRegistered refused ? refused.verdict() : Verdict.REGISTERED;

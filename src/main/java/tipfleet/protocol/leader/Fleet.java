@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Peer;
+import tipfleet.chain.Registered;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
@@ -141,6 +142,19 @@ final class Fleet {
 
     long nextDeadline() {
         return nextSweepAt;
+    }
+
+    /** How many entries of the settled log every live holder of this successor has stored. */
+    long appliedByHoldersOf(Registered block) {
+        long applied = Long.MAX_VALUE;
+        for (Member member : members.values()) {
+            if (member.state != GONE
+                    && member.holdings != null
+                    && member.progress(log.chain().lastFork()) >= block.order()) {
+                applied = Math.min(applied, member.holdings.applied());
+            }
+        }
+        return applied;
     }
 
     LivePeers livePeers(List<Peer> feeds) {

@@ -58,6 +58,12 @@ final class Grants {
         cap = Timing.NEVER;
     }
 
+    /** The chain has been replaced, with no handover. */
+    void startOver() {
+        notBefore = log.tipStartsBy();
+        exactStart = false;
+    }
+
     void answerAfterRound(Member member, ToReplica.Receipt renewal) {
         awaitingRound.put(member, renewal);
         boolean canWait = member.lease.lastUntil() - renewal.arrivedAt() > Timing.RENEWAL_INTERVAL;

@@ -85,7 +85,7 @@ final class Handover {
                     new Command.MoveTip(
                             term,
                             chain.lastFork(),
-                            chain.moveTip(next.hash(), policy.forkWindow()),
+                            chain.moveTip(next.hash(), policy.forkWindow(), fleet.appliedByHoldersOf(next)),
                             Math.max(0, switchAt - now)));
         }
     }

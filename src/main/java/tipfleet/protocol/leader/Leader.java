@@ -36,9 +36,11 @@ final class Leader {
     private final Stragglers stragglers;
     private final Grants grants;
     private final Handover handover;
+    private final RollCall rollCall;
     private final Standstill standstill = new Standstill();
 
     private List<Registered> successors;
+    private boolean trustsLog;
     private long nextTipAt = Timing.NEVER;
 
     Leader(long term, long electedAt, Policy policy, Replay log, Effects effects) {
@@ -50,6 +52,7 @@ final class Leader {
         stragglers = new Stragglers(policy, log, fleet);
         grants = new Grants(term, log, effects);
         handover = new Handover(term, policy, log, fleet, grants, effects);
+        rollCall = new RollCall(term, log, effects);
         successors = log.chain().successors();
     }
 
@@ -81,9 +84,13 @@ final class Leader {
         if (hears && member != null && (hello != null || member.peer != null)) {
             accept(member, link, renewal, now);
         } else {
-            link.send(new ToReplica.Announce(term, now));
+            link.send(announcement(now));
         }
         advance(now);
+    }
+
+    ToReplica.Announce announcement(long now) {
+        return new ToReplica.Announce(term, now, log.chain().epoch());
     }
 
     void roundConfirmed(long round, long now) {
@@ -104,6 +111,15 @@ final class Leader {
             case Command.ChangeRoster batch
             when batch.term() == term ->
                 rosterLog.committed().stream().filter(Member::isLoggedAsServing).forEach(m -> grants.push(m, now));
+            case Command.AdoptChain adoption
+            when adoption.term() == term -> {
+                rollCall.committed(adoption);
+                if (outcome instanceof Outcome.ChainReplaced) {
+                    grants.startOver();
+                    fleet.forked();
+                    chainChanged(now);
+                }
+            }
             case Command.Drain drain -> drainChanged(fleet.find(drain.replica()), now);
             default -> {}
         }
@@ -114,10 +130,13 @@ final class Leader {
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         rosterLog.advance(now);
-        grants.advance(now);
+        trustsLog = rollCall.trustsLog(now);
+        if (trustsLog) {
+            grants.advance(now);
+        }
 
         Registered next = nextTip();
-        long readyAt = next == null ? Timing.NEVER : Math.max(grants.notBefore(), forkSettlesAt(next));
+        long readyAt = next == null || !trustsLog ? Timing.NEVER : Math.max(grants.notBefore(), forkSettlesAt(next));
         if (next != null && now >= readyAt) {
             handover.advance(next, now);
         } else {
@@ -129,7 +148,8 @@ final class Leader {
 
     long nextDeadline() {
         long members = Math.min(fleet.nextDeadline(), Math.min(stragglers.nextDeadline(), rosterLog.nextDeadline()));
-        return Math.min(Math.min(members, grants.nextDeadline()), Math.min(handover.nextDeadline(), nextTipAt));
+        long granting = trustsLog ? grants.nextDeadline() : rollCall.nextDeadline();
+        return Math.min(Math.min(members, granting), Math.min(handover.nextDeadline(), nextTipAt));
     }
 
     void assignSources(Map<String, Sources> plan) {
@@ -170,6 +190,13 @@ final class Leader {
     private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
         boolean newPeer = member.peer == null;
         member.report(link, renewal);
+        if (renewal.hello() != null) {
+            ToCoordinator.Memory memory = renewal.hello().memory();
+            rollCall.heard(member.id, memory, now);
+            if (log.contradicts(memory.mark())) {
+                member.disregardChain();
+            }
+        }
         fleet.place(member, now);
         if (newPeer) {
             effects.peersChanged();

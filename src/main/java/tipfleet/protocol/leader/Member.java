@@ -79,6 +79,13 @@ final class Member {
         left |= renewal.leaving();
     }
 
+    /** Its chain is of a lost history, so its orders mean other blocks, and only a whole copy can mend it. */
+    void disregardChain() {
+        holdings = null;
+        reached = 0;
+        chainVersion = Long.MAX_VALUE;
+    }
+
     long silentAt() {
         return heardStamp + Timing.SILENCE;
     }

@@ -23,9 +23,11 @@ final class Replay {
     /** A copy of the chain that is further behind than this many events is replaced whole. */
     private static final int RECENT_EVENTS = 32;
 
+    private record Step(Chain.Mark from, ChainEvent event) {}
+
     private final Map<String, Long> lingeringLeases = new HashMap<>();
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
-    private List<ChainEvent> recentEvents = List.of();
+    private List<Step> recentSteps = List.of();
     private Chain chainBeforeTip = Chain.EMPTY;
     private long tipOrder;
     private long tipStartsBy = Timing.LONG_AGO;
@@ -37,7 +39,7 @@ final class Replay {
         Chain before = chain();
         Outcome outcome = state.apply(command);
         if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event)) {
-            remember(event);
+            remember(new Step(before.mark(), event));
             if (command instanceof Command.MoveTip move) {
                 chainBeforeTip = before;
                 tipOrder = chain().tipOrder();
@@ -47,6 +49,9 @@ final class Replay {
                 registeredAt = now;
                 behindSince = before.successors().isEmpty() ? now : behindSince;
             }
+        } else if (outcome instanceof Outcome.ChainReplaced) {
+            // No lease on the old tip was cut, so all must run out.
+            startOver(now + Timing.atMost(Timing.LEASE), now);
         } else if (outcome instanceof Outcome.Applied && command instanceof Command.ChangeRoster batch) {
             lingeringLeases.values().removeIf(end -> end <= now);
             for (Command.RosterChange change : batch.changes()) {
@@ -59,12 +64,8 @@ final class Replay {
     /** A snapshot hides when its last entries were made, so the worst is assumed. */
     void restore(ReplicatedState.Snapshot snapshot, long now) {
         state = new ReplicatedState(snapshot);
-        recentEvents = List.of();
         lingeringLeases.clear();
-        chainBeforeTip = chain();
-        tipOrder = chain().tipOrder();
-        tipStartsBy = now + Timing.atMost(Timing.MAX_HANDOVER_LEAD);
-        behindSince = now;
+        startOver(now + Timing.atMost(Timing.MAX_HANDOVER_LEAD), now);
         unknownLeasesEnd = now + Timing.atMost(Timing.LEASE);
     }
 
@@ -114,15 +115,35 @@ final class Replay {
     @Nullable
     ChainUpdate eventsSince(long version) {
         long missing = chain().version() - version;
-        return missing <= 0 || missing > recentEvents.size()
-                ? null
-                : new ChainUpdate.Events(
-                        version, recentEvents.subList(recentEvents.size() - (int) missing, recentEvents.size()));
+        if (missing <= 0 || missing > recentSteps.size()) {
+            return null;
+        }
+        List<Step> steps = recentSteps.subList(recentSteps.size() - (int) missing, recentSteps.size());
+        return new ChainUpdate.Events(version, steps.stream().map(Step::event).toList());
     }
 
-    private void remember(ChainEvent event) {
-        List<ChainEvent> events = new ArrayList<>(recentEvents);
-        events.add(event);
-        recentEvents = List.copyOf(events.subList(Math.max(0, events.size() - RECENT_EVENTS), events.size()));
+    /** Whether this log is known never to have had that chain. One that is too old to tell is replaced whole anyway. */
+    boolean contradicts(Chain.Mark mark) {
+        long missing = chain().version() - mark.version();
+        if (missing <= 0) {
+            return !mark.equals(chain().mark());
+        }
+        return missing <= recentSteps.size()
+                && !mark.equals(
+                        recentSteps.get(recentSteps.size() - (int) missing).from());
+    }
+
+    private void startOver(long startsBy, long now) {
+        recentSteps = List.of();
+        chainBeforeTip = chain();
+        tipOrder = chain().tipOrder();
+        tipStartsBy = startsBy;
+        behindSince = now;
+    }
+
+    private void remember(Step step) {
+        List<Step> steps = new ArrayList<>(recentSteps);
+        steps.add(step);
+        recentSteps = List.copyOf(steps.subList(Math.max(0, steps.size() - RECENT_EVENTS), steps.size()));
     }
 }

@@ -28,20 +28,21 @@ final class ReplicaLinks {
         heard.replace(link, true);
     }
 
-    void announceToAll(long term, long now) {
+    void announceToAll(ToReplica.Announce announcement) {
         heard.replaceAll((link, old) -> false);
-        nextReminderAt = now;
-        remindTheQuiet(term, now);
+        nextReminderAt = announcement.stamp();
+        remindTheQuiet(announcement);
     }
 
-    void remindTheQuiet(long term, long now) {
+    void remindTheQuiet(ToReplica.Announce announcement) {
+        long now = announcement.stamp();
         if (now < nextReminderAt) {
             return;
         }
         nextReminderAt = now + REMINDER_INTERVAL;
         for (Map.Entry<Outbox<ToReplica>, Boolean> link : heard.entrySet()) {
             if (!link.setValue(false)) {
-                link.getKey().send(new ToReplica.Announce(term, now));
+                link.getKey().send(announcement);
             }
         }
     }

@@ -2,6 +2,7 @@ package tipfleet.protocol.log;
 
 import java.util.List;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
 import tipfleet.chain.ChainEvent;
 
 /**
@@ -22,6 +23,9 @@ public sealed interface Command {
      * @param startsInNanos every lease on the old tip ends at most this long after the proposal
      */
     record MoveTip(long term, long lastFork, ChainEvent.TipMoved move, long startsInNanos) implements Command {}
+
+    /** Takes back, from a replica, the tips that this log has lost. It does nothing unless that chain supersedes ours. */
+    record AdoptChain(long term, String from, Chain chain) implements Command {}
 
     /** A batch of joins, benchings and removals. */
     record ChangeRoster(long term, List<RosterChange> changes) implements Command {}

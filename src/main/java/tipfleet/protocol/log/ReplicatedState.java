@@ -59,6 +59,7 @@ public final class ReplicatedState {
             case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> term = begin.term());
             case Command.RegisterBlock register -> register(register);
             case Command.MoveTip move -> isCurrent(move) ? advance(move.move()) : new Outcome.Ignored();
+            case Command.AdoptChain adoption -> adopt(adoption);
             case Command.ChangeRoster batch ->
                 applyIf(batch.term() == term, () -> batch.changes().forEach(change -> put(change.entry())));
             case Command.Drain drain -> applyIf(roster.containsKey(drain.replica()), () -> drain(drain));
@@ -107,6 +108,14 @@ public final class ReplicatedState {
             tooDeepFork = register.block();
         }
         return new Outcome.NotRegistered(verdict);
+    }
+
+    private Outcome adopt(Command.AdoptChain adoption) {
+        if (adoption.term() != term || !adoption.chain().supersedes(chain)) {
+            return new Outcome.Ignored();
+        }
+        chain = adoption.chain().replacing(chain);
+        return new Outcome.ChainReplaced();
     }
 
     private Outcome advance(ChainEvent event) {

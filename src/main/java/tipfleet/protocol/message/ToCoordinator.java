@@ -1,6 +1,7 @@
 package tipfleet.protocol.message;
 
 import org.jspecify.annotations.Nullable;
+import tipfleet.chain.Chain;
 import tipfleet.chain.Peer;
 import tipfleet.protocol.ReadMode;
 
@@ -34,6 +35,16 @@ public sealed interface ToCoordinator {
             boolean leaving)
             implements ToCoordinator {}
 
-    /** What stays the same for a whole incarnation. */
-    record Hello(Peer peer, ReadMode readMode) {}
+    /** What a leader must know of a replica before it answers. */
+    record Hello(Peer peer, ReadMode readMode, Memory memory) {}
+
+    /**
+     * What a replica has heard from earlier leaders, in case this one's log has lost it.
+     *
+     * @param mark that of its copy of the chain
+     * @param inContact whether it had a grant less than a lease ago
+     * @param newerChain the newest that it ever heard, if that has a later epoch than the leader announced
+     */
+    record Memory(
+            Chain.Mark mark, boolean inContact, @Nullable Chain newerChain) {}
 }

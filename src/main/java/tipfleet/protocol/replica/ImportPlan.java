@@ -83,7 +83,7 @@ public record ImportPlan(
         boolean complete = stock.owed().isEmpty()
                 && unapplied.stream().allMatch(entry -> kept.contains(entry.block()))
                 && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()));
-        Holdings holdings = caughtUp ? holdings(chain, kept, complete) : null;
+        Holdings holdings = caughtUp ? holdings(chain, kept, complete, stock.applied()) : null;
         return new ImportPlan(unapplied, logGap, fetch, discard, holdings, size(kept));
     }
 
@@ -143,7 +143,7 @@ public record ImportPlan(
         }
     }
 
-    private static Holdings holdings(Chain chain, Set<BlockInfo> files, boolean complete) {
+    private static Holdings holdings(Chain chain, Set<BlockInfo> files, boolean complete, long applied) {
         Set<Hash> held = new HashSet<>();
         if (chain.root() != null) {
             held.add(chain.root().hash());
@@ -162,7 +162,7 @@ public record ImportPlan(
         for (Registered entry : chain.headBranch()) {
             newest = held.contains(entry.hash()) ? entry.order() : newest;
         }
-        return new Holdings(chain.lastFork(), newest, orders, complete);
+        return new Holdings(chain.lastFork(), newest, orders, complete, applied);
     }
 
     private static long size(Collection<BlockInfo> blocks) {

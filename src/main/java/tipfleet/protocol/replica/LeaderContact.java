@@ -12,6 +12,7 @@ final class LeaderContact {
     private final LeaderClock clock = new LeaderClock();
     private Outbox<ToCoordinator> link;
     private long heardStamp = Timing.LONG_AGO;
+    private long announcedEpoch;
     private long lastGrant;
     private boolean introduced;
 
@@ -25,6 +26,7 @@ final class LeaderContact {
     void announced(ToReplica.Announce announce, Outbox<ToCoordinator> from, long now) {
         if (announce.stamp() >= heardStamp) {
             link = from;
+            announcedEpoch = announce.epoch();
         }
         introduced = false;
         heard(announce.stamp(), now);
@@ -63,6 +65,10 @@ final class LeaderContact {
 
     long heardStamp() {
         return heardStamp;
+    }
+
+    long announcedEpoch() {
+        return announcedEpoch;
     }
 
     long lastGrant() {

@@ -28,7 +28,7 @@ public final class ReplicaSession {
     private static final long CUT_OFF_AFTER = Timing.LEASE;
 
     /**
-     * With no grant for this long, a lower term is listened to, in case the coordinators were restored from a backup.
+     * With no grant for this long, any term counts as new, in case coordinators with old disks have reused it or gone back.
      * That is safe: every lease of a term that was really deposed has ended by then.
      */
     private static final long FORGET_TERM_AFTER = 3 * Timing.LEASE;
@@ -36,7 +36,8 @@ public final class ReplicaSession {
     /** When the leader is slower than this, waiting reads do not also wait for the answer to an earlier renewal. */
     private static final long OVERLAP_AFTER = 50 * Timing.MILLISECOND;
 
-    private final ToCoordinator.Hello hello;
+    private final Peer self;
+    private final ReadMode readMode;
     private final long incarnation;
     private final SessionEffects effects;
     private final Reads reads;
@@ -53,7 +54,7 @@ public final class ReplicaSession {
     private Chain chain = Chain.EMPTY;
     private long tipOrder;
 
-    private long highestEpoch;
+    private Chain newestHeard;
     private ReplicaState state = ReplicaState.CATCHING_UP;
     private @Nullable Holdings holdings;
     private @Nullable String trouble;
@@ -68,13 +69,14 @@ public final class ReplicaSession {
      * Starts out cut off, with no permit and no holdings.
      *
      * @param incarnation a random number
-     * @param highestEpoch the last one given to {@link SessionEffects#epochReached}, or 0. A chain with a lower epoch
-     *     is neither served nor passed on, so an operator who means to go back must pass 0
+     * @param newestHeard the last one given to {@link SessionEffects#epochReached}, or the empty chain. One with a lower
+     *     epoch is neither served nor passed on, and its leader is offered this one
      */
-    public ReplicaSession(Peer self, long incarnation, ReadMode readMode, long highestEpoch, SessionEffects effects) {
-        this.hello = new ToCoordinator.Hello(self, readMode);
+    public ReplicaSession(Peer self, long incarnation, ReadMode readMode, Chain newestHeard, SessionEffects effects) {
+        this.self = self;
+        this.readMode = readMode;
         this.incarnation = incarnation;
-        this.highestEpoch = highestEpoch;
+        this.newestHeard = newestHeard;
         this.effects = effects;
         this.reads = new Reads(readMode);
     }
@@ -158,9 +160,7 @@ public final class ReplicaSession {
     }
 
     private boolean outranksLeader(long term, long now) {
-        return leader == null
-                || term > leader.term()
-                || (term < leader.term() && now - leaderSeenAt > FORGET_TERM_AFTER);
+        return leader == null || term > leader.term() || now - leaderSeenAt > FORGET_TERM_AFTER;
     }
 
     private void granted(LeaderContact from, ToReplica.Grant grant, long now) {
@@ -199,9 +199,9 @@ public final class ReplicaSession {
         }
         chain = updated;
         tipOrder = chain.tipOrder();
-        if (chain.epoch() > highestEpoch) {
-            highestEpoch = chain.epoch();
-            effects.epochReached(highestEpoch);
+        if (chain.epoch() > newestHeard.epoch()) {
+            newestHeard = chain;
+            effects.epochReached(chain);
         }
         // A plan made from a chain that went back would discard served blocks.
         if (!regressed()) {
@@ -215,7 +215,7 @@ public final class ReplicaSession {
         boolean distrust = regressed() && to.lastGrant() > 0;
         to.link()
                 .send(new ToCoordinator.Renewal(
-                        hello.peer().id(),
+                        self.id(),
                         incarnation,
                         to.term(),
                         ++sent,
@@ -224,9 +224,16 @@ public final class ReplicaSession {
                         to.lastGrant(),
                         chain.version(),
                         distrust ? null : holdings,
-                        distrust ? "it has seen epoch " + highestEpoch + ", which this coordinator lacks" : trouble,
-                        to.introduced() ? null : hello,
+                        distrust
+                                ? "it has seen epoch " + newestHeard.epoch() + ", which this coordinator lacks"
+                                : trouble,
+                        to.introduced() ? null : hello(to, now),
                         leaving));
+    }
+
+    private ToCoordinator.Hello hello(LeaderContact to, long now) {
+        Chain newer = newestHeard.epoch() > to.announcedEpoch() ? newestHeard : null;
+        return new ToCoordinator.Hello(self, readMode, new ToCoordinator.Memory(chain.mark(), !isCutOff(now), newer));
     }
 
     private @Nullable Refusal refusal(long now) {
@@ -249,7 +256,7 @@ public final class ReplicaSession {
     }
 
     private boolean regressed() {
-        return chain.epoch() < highestEpoch;
+        return chain.epoch() < newestHeard.epoch();
     }
 
     private boolean holdsTip() {

@@ -25,8 +25,8 @@ public interface SessionEffects {
      */
     void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal);
 
-    /** The highest epoch has risen. Store it in the background, and give it to the next incarnation. */
-    void epochReached(long epoch);
+    /** This chain has a later epoch than any before. Store it in the background, and give it to the next incarnation. */
+    void epochReached(Chain chain);
 
     /** The leader has taken the lease back, after {@link ReplicaSession#leave}. */
     void left();

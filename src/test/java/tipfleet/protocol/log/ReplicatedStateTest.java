@@ -78,7 +78,7 @@ class ReplicatedStateTest {
     }
 
     private Command moveTip(BlockInfo block) {
-        return new Command.MoveTip(1, state.chain().lastFork(), state.chain().moveTip(block.hash(), 1), 0);
+        return new Command.MoveTip(1, state.chain().lastFork(), state.chain().moveTip(block.hash(), 1, 0), 0);
     }
 
     private static Command roster(ReplicaState replicaState, int from, int to) {

@@ -97,6 +97,7 @@ class ReplicaSessionTest implements SessionEffects {
     @Test
     void coordinatorThatLostEpochsIsRefusedUntilTheOperatorResetsTheGuard() {
         start(ReadMode.LEASE, 5);
+        assertThat(renewals.getLast().hello().memory().newerChain().epoch()).isEqualTo(5);
         grant(1, renewals.getLast());
         session.confirm(decisions::add, now);
         runFor(Timing.RENEWAL_INTERVAL);
@@ -140,13 +141,17 @@ class ReplicaSessionTest implements SessionEffects {
             chain.serve(chain.add(null));
         }
         Endpoint endpoint = new Endpoint("localhost", 1);
-        session = new ReplicaSession(new Peer("replica-0", endpoint, endpoint), 1, mode, highestEpoch, this);
-        session.holdingsChanged(new Holdings(0, 1, List.of(1L), true), now);
+        GrowingChain heard = new GrowingChain(16);
+        for (var block = heard.add(null); heard.get().epoch() < highestEpoch; block = heard.add(block)) {
+            heard.serve(block);
+        }
+        session = new ReplicaSession(new Peer("replica-0", endpoint, endpoint), 1, mode, heard.get(), this);
+        session.holdingsChanged(new Holdings(0, 1, List.of(1L), true, 0), now);
         announce(1);
     }
 
     private void announce(long term) {
-        receive(new ToReplica.Announce(term, now + AHEAD));
+        receive(new ToReplica.Announce(term, now + AHEAD, chain.get().epoch()));
     }
 
     /** Answers a renewal that reached the leader in no time. */
@@ -191,8 +196,8 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     @Override
-    public void epochReached(long epoch) {
-        storedEpoch = epoch;
+    public void epochReached(Chain reached) {
+        storedEpoch = reached.epoch();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package tipfleet.raft;
+package tipfleet.node;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,20 +8,20 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checksummed frames of the log file: {@code length, CRC of the payload, CRC of those eight bytes, payload}.
+ * The checksummed frames of a small file: {@code length, CRC of the payload, CRC of those eight bytes, payload}.
  *
- * <p>Each sync writes exactly one frame, so a crash can tear only the last. A sound frame after a bad one therefore
+ * <p>Where each sync appends exactly one frame, a crash can tear only the last. A sound frame after a bad one then
  * proves that synced bytes were damaged.
  */
-final class Frames {
+public final class Frames {
     private static final int HEADER_BYTES = 12;
 
     /** The payloads before the first bad frame, and whether a sound frame follows that one. */
-    record Scan(List<byte[]> payloads, boolean damaged) {}
+    public record Scan(List<byte[]> payloads, boolean damaged) {}
 
     private Frames() {}
 
-    static byte[] frame(byte[]... payloads) {
+    public static byte[] frame(byte[]... payloads) {
         int size =
                 Arrays.stream(payloads).mapToInt(p -> HEADER_BYTES + p.length).sum();
         ByteBuffer out = ByteBuffer.allocate(size);
@@ -33,7 +33,7 @@ final class Frames {
         return out.array();
     }
 
-    static Scan scan(byte[] file) {
+    public static Scan scan(byte[] file) {
         List<byte[]> payloads = new ArrayList<>();
         int offset = 0;
         for (byte[] payload = payloadAt(file, 0); payload != null; payload = payloadAt(file, offset)) {
