@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tipfleet.chain.BlockInfo;
-import tipfleet.control.FleetView;
 import tipfleet.control.FleetView.Alarm;
 import tipfleet.coordinator.CoordinatorHost.Observation;
 import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.raft.MemberStatus;
+import tipfleet.raft.RaftMember;
 
 /** What needs an operator, in words. */
 final class Alarms {
@@ -18,17 +20,25 @@ final class Alarms {
 
     private Alarms() {}
 
-    static List<Alarm> of(Observation seen, List<FleetView.Member> members, boolean hasLeader, List<String> awaited) {
+    static List<Alarm> of(Observation seen, RaftMember member) {
+        List<String> awaited = member.awaited();
         List<Alarm> alarms = new ArrayList<>();
         if (!awaited.isEmpty()) {
             alarms.add(new Alarm("recovering", recovering(awaited)));
-        } else if (!hasLeader) {
+        } else if (member.leader().isEmpty()) {
             alarms.add(new Alarm("no_leader", "the coordinator has no leader, so replicas refuse queries"));
         }
-        members.stream()
-                .filter(member -> member.role().equals(FleetView.Member.UNREACHABLE))
-                .forEach(
-                        member -> alarms.add(new Alarm("coordinator_unreachable", member.id() + " is not heard from")));
+        Map<String, MemberStatus> heard = member.members();
+        for (String seat : member.group().seats()) {
+            MemberStatus status = heard.get(seat);
+            if (status == null) {
+                alarms.add(new Alarm("coordinator_unreachable", seat + " is not heard from"));
+            } else if (status.diskTrouble() != null) {
+                alarms.add(new Alarm(
+                        "coordinator_disk",
+                        seat + " cannot write its log, and takes no part until it can: " + status.diskTrouble()));
+            }
+        }
         BlockInfo tooDeep = seen.status().tooDeepFork();
         if (tooDeep != null) {
             alarms.add(

@@ -59,7 +59,7 @@ final class CoordinatorHost {
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
         this.planner = new SourcePlanner(coordinator, thread, planning);
         this.audience = new Audience(traffic.replicasHeardAt::size, traffic::replicasHeardSince);
-        this.member = new RaftMember(group, raft, new Replication(this, audience));
+        this.member = new RaftMember(group, raft, new Replication(this, audience, traffic));
     }
 
     void start() {

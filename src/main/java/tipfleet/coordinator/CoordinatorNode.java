@@ -147,7 +147,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private void remindWhileRecovering(Scheduler thread) {
         if (!member.status().role().votes()) {
-            LOG.warn("{}", Alarms.recovering(member.awaited()));
+            if (!member.awaited().isEmpty()) {
+                LOG.warn("{}", Alarms.recovering(member.awaited()));
+            }
             thread.schedule(() -> remindWhileRecovering(thread), LATER_REMINDERS.toNanos());
         }
     }

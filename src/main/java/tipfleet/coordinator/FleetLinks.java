@@ -145,6 +145,7 @@ final class FleetLinks {
 
         @Override
         void onOpened(Connection connection) {
+            traffic.feedLinks.increment();
             host.post(now -> coordinator.feedLinkOpened(connection));
         }
 
@@ -155,6 +156,7 @@ final class FleetLinks {
 
         @Override
         void onClosed(Connection connection) {
+            traffic.feedLinks.decrement();
             host.post(now -> coordinator.feedLinkClosed(connection));
         }
     }

@@ -56,7 +56,6 @@ final class FleetReporter {
         Observation seen = observe();
         FleetStatus status = seen.status();
         FleetStatus.Leading leading = status.leading();
-        List<FleetView.Member> members = members();
         return new FleetView(
                 leader(leading != null),
                 tip(seen),
@@ -70,8 +69,8 @@ final class FleetReporter {
                         .filter(FleetStatus.Replica::holdsTipBack)
                         .map(FleetStatus.Replica::id)
                         .toList(),
-                Alarms.of(seen, members, member.leader().isPresent(), member.awaited()),
-                members,
+                Alarms.of(seen, member),
+                members(),
                 seen.peers().feeds().stream()
                         .findFirst()
                         .map(feed -> url(feed.api()).toString())

@@ -1,7 +1,6 @@
 package tipfleet.coordinator;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +43,7 @@ final class MoveRegister {
         return book;
     }
 
-    /** The listener runs once a change is durable, on any thread. */
+    /** The listener runs once a change has been stored, if it can be, on any thread. */
     void onChange(Runnable listener) {
         listeners.add(listener);
     }
@@ -71,7 +70,10 @@ final class MoveRegister {
         try {
             DurableFiles.write(file, Mappers.JSON.writeValueAsBytes(new Stored(VERSION, book.moves())));
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            LOG.warn(
+                    "cannot store {}, so after a restart the other nodes must say who was replaced: {}",
+                    file,
+                    e.toString());
         }
         book.moves().forEach(move -> LOG.info("{} is now the node at {}", move.seat(), move.endpoint()));
         listeners.forEach(Runnable::run);

@@ -7,6 +7,7 @@ import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.raft.LogListener;
+import tipfleet.raft.Reach;
 
 /**
  * Carries the log's events over to the thread that owns the coordinator. It keeps a second copy of the replicated state
@@ -18,9 +19,11 @@ final class Replication implements LogListener {
 
     private final CoordinatorHost host;
     private final Audience audience;
+    private final Traffic traffic;
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
 
-    Replication(CoordinatorHost host, Audience audience) {
+    Replication(CoordinatorHost host, Audience audience, Traffic traffic) {
+        this.traffic = traffic;
         this.audience = audience;
         this.host = host;
     }
@@ -68,8 +71,8 @@ final class Replication implements LogListener {
     }
 
     @Override
-    public int audience() {
-        return audience.size();
+    public Reach reach() {
+        return new Reach(audience.size(), traffic.feedLinks.sum() > 0);
     }
 
     @Override

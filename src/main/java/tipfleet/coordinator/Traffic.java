@@ -10,6 +10,7 @@ final class Traffic {
     final LongAdder received = new LongAdder();
     final LongAdder sent = new LongAdder();
     final LongAdder openLinks = new LongAdder();
+    final LongAdder feedLinks = new LongAdder();
     final LongAdder rounds = new LongAdder();
     final LongAdder proposals = new LongAdder();
     final LongAdder elections = new LongAdder();

@@ -28,6 +28,10 @@ final class Consensus implements Transport, StateMachine {
     /** Longer than the fsync hiccups of a disk shared with imports; short enough to elect another within a second. */
     private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
 
+    private interface Write {
+        void run() throws IOException;
+    }
+
     private final Group group;
     private final DurableLog log;
     private final Postbox postbox;
@@ -36,12 +40,21 @@ final class Consensus implements Transport, StateMachine {
     private final RaftTime time;
     private final RaftNode node;
     private final Scheduler thread;
+    private final Consumer<IOException> onDiskFailure;
     private final Courtesy courtesy = new Courtesy();
     private final Heartbeats heartbeats = new Heartbeats();
     private @Nullable Batch termOpener;
     private @Nullable Leadership leadership;
 
-    Consensus(Group group, DurableLog log, Postbox postbox, LogListener listener, Scheduler thread, Random random) {
+    Consensus(
+            Group group,
+            DurableLog log,
+            Postbox postbox,
+            LogListener listener,
+            Scheduler thread,
+            Random random,
+            Consumer<IOException> onDiskFailure) {
+        this.onDiskFailure = onDiskFailure;
         this.group = group;
         this.log = log;
         this.postbox = postbox;
@@ -60,7 +73,7 @@ final class Consensus implements Transport, StateMachine {
                 .setExecutor(time)
                 .setClock(time.clock())
                 .setRandom(random)
-                .setStore(new LogStore(log))
+                .setStore(new LogStore(log, () -> write(log::sync)))
                 .setTransport(this)
                 .setStateMachine(this)
                 .setRaftNodeReportListener(this::changed)
@@ -69,6 +82,15 @@ final class Consensus implements Transport, StateMachine {
 
     void start() {
         node.start();
+    }
+
+    /** For good. What is left of the task under way can write, send and apply nothing. */
+    void stop() {
+        time.stop();
+        if (leadership != null) {
+            leadership = null;
+            listener.deposed();
+        }
     }
 
     /** Safe for any thread. It has risen before any vote in a later term is sent. */
@@ -121,17 +143,14 @@ final class Consensus implements Transport, StateMachine {
 
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-        try {
-            log.syncTerm();
+        write(log::syncTerm);
+        if (!time.isStopped()) {
             PeerMessage.Raft outgoing = Translation.toWire(message);
             String peer = ((Seat) target).id();
             long now = thread.nanos();
             if (courtesy.allows(outgoing, now, log.syncNanos()) && !heartbeats.isRepeat(peer, outgoing, now)) {
                 postbox.send(peer, outgoing);
             }
-        } catch (IOException e) {
-            // MicroRaft would log an exception from here and carry on.
-            listener.failed(e);
         }
     }
 
@@ -150,6 +169,9 @@ final class Consensus implements Transport, StateMachine {
     @Override
     @SuppressWarnings("ReferenceEquality") // Every term's opener is equal; only this term's is the same object.
     public Object runOperation(long commitIndex, Object operation) {
+        if (time.isStopped()) {
+            return commitIndex;
+        }
         try {
             ((Batch) operation).commands().forEach(listener::apply);
             if (operation == termOpener && leads(term())) {
@@ -174,6 +196,17 @@ final class Consensus implements Transport, StateMachine {
             listener.restore((Bytes) chunks.getFirst());
         } catch (RuntimeException e) {
             listener.failed(e);
+        }
+    }
+
+    /** MicroRaft is never told of a failure: it would stop for good on some paths, and carry on regardless on others. */
+    private void write(Write write) {
+        try {
+            if (!time.isStopped()) {
+                write.run();
+            }
+        } catch (IOException e) {
+            onDiskFailure.accept(e);
         }
     }
 

@@ -25,9 +25,9 @@ public interface LogListener {
     /** Called on any thread: no later term had a leader when this round, or any lower one, was begun. */
     void confirmed(int term, long round);
 
-    /** Called on any thread: how many clients this member could serve as leader. Leadership goes to where they are. */
-    int audience();
+    /** Called on any thread: the clients that this member could serve as leader. Leadership goes to where they are. */
+    Reach reach();
 
-    /** The member cannot go on, usually because its disk failed. It sends nothing that depends on the failed write. */
+    /** The member cannot go on: it has met a bug, or cannot even read its log. */
     void failed(Throwable cause);
 }

@@ -6,14 +6,15 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
-import java.io.IOException;
 import java.util.List;
 
 /** The durable log, as MicroRaft sees it. */
 final class LogStore implements RaftStore {
     private final DurableLog log;
+    private final Runnable sync;
 
-    LogStore(DurableLog log) {
+    LogStore(DurableLog log, Runnable sync) {
+        this.sync = sync;
         this.log = log;
     }
 
@@ -39,8 +40,8 @@ final class LogStore implements RaftStore {
     }
 
     @Override
-    public void flush() throws IOException {
-        log.sync();
+    public void flush() {
+        sync.run();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tipfleet.raft;
 
+import org.jspecify.annotations.Nullable;
 import tipfleet.raft.LogImage.Position;
 
 /**
@@ -7,9 +8,16 @@ import tipfleet.raft.LogImage.Position;
  *
  * @param syncNanos the quickest of its last few disk syncs
  * @param slowestSyncNanos the slowest of them
- * @param audience how many of the log's clients it could serve as leader
+ * @param diskTrouble why it cannot write its log, and so has stepped aside
  */
-public record MemberStatus(Role role, int term, Position end, long syncNanos, long slowestSyncNanos, int audience) {
+public record MemberStatus(
+        Role role,
+        int term,
+        Position end,
+        long syncNanos,
+        long slowestSyncNanos,
+        Reach reach,
+        @Nullable String diskTrouble) {
     public enum Role {
         /** Starting with no log, or a damaged one. It vouches for nothing. */
         BLANK,

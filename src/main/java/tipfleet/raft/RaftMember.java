@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
@@ -13,11 +14,11 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.ledger.Bytes;
 import tipfleet.raft.LogImage.Position;
 import tipfleet.raft.MemberStatus.Role;
-import tipfleet.raft.PeerMessage.Append;
-import tipfleet.raft.PeerMessage.Appended;
 import tipfleet.raft.PeerMessage.AskVote;
 import tipfleet.raft.PeerMessage.Hello;
 import tipfleet.raft.PeerMessage.Inquiry;
@@ -29,15 +30,16 @@ import tipfleet.raft.PeerMessage.Report;
  * One member of a replicated log. It starts in {@link Recovery}, and only then runs Raft. Its public methods are safe
  * for any thread and never wait for the disk.
  *
- * <p>MicroRaft syncs on the thread that sends its heartbeats, so a slow fsync would look like death. A second thread
- * therefore sends <em>pulses</em>, which count as heartbeats, until the log's thread has been stuck for too long.
+ * <p>After a write has failed, as on a full disk, nobody knows what the file holds. That is what recovery is for, so the
+ * member steps aside and begins again as if it had crashed. It is back once it can write its whole log anew.
  */
 public final class RaftMember {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
     private static final long PULSE_NANOS = MILLISECONDS.toNanos(50);
     /** Messages beyond this many, waiting for a stuck disk, are dropped. */
     private static final int INBOX_LIMIT = 256;
-    /** Matches no request, so it leaves MicroRaft's flow control alone. */
-    private static final long NO_FLOW = -1;
+
+    private static final long REWRITE_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
     /**
      * What a member runs on.
@@ -57,14 +59,17 @@ public final class RaftMember {
     private final Group group;
     private final Host host;
     private final LogListener listener;
-    private final DurableLog log;
+    private final Bytes emptyState;
     private final Postbox postbox;
-    private final QuorumRounds rounds;
+    private final Probes probes;
     private final PeerWatch peers = new PeerWatch();
     private final Succession succession = new Succession();
     private final Semaphore inbox = new Semaphore(INBOX_LIMIT);
     private final Map<String, Long> helpedStarts = new HashMap<>();
+    private DurableLog log;
     private @Nullable Recovery recovery;
+    private @Nullable String diskTrouble;
+    private long rewriteAtNanos = Long.MIN_VALUE;
     private volatile @Nullable Consensus consensus;
     private volatile MemberStatus status;
     private volatile List<String> awaited = List.of();
@@ -83,8 +88,9 @@ public final class RaftMember {
         this.listener = listener;
         this.log = DurableLog.open(host.file(), host.logThread()::nanos);
         this.postbox = new Postbox(group, host.network(), host.random().nextLong());
-        this.rounds = new QuorumRounds(group);
-        this.recovery = new Recovery(group, host.random().nextLong(), log.isIntact(), log.term(), log.image());
+        this.probes = new Probes(group, postbox, listener, this::enqueue);
+        this.emptyState = listener.snapshot();
+        this.recovery = newRecovery();
         this.status = describe();
     }
 
@@ -104,14 +110,8 @@ public final class RaftMember {
     /** Begins a quorum round. Rounds count up from 1 or more in each term. */
     public void confirm(int term, long round) {
         Consensus running = consensus;
-        if (running == null || !running.leads(term)) {
-            return;
-        }
-        if (group.majority() == 1) {
-            listener.confirmed(term, round);
-        } else {
-            rounds.begin(term, round);
-            postbox.broadcast(new Probe(term, round, false));
+        if (running != null && running.leads(term)) {
+            probes.beginRound(term, round);
         }
     }
 
@@ -173,23 +173,8 @@ public final class RaftMember {
                 peers.heard(peer, hello.status(), host.pulseThread().nanos());
             case Inquiry inquiry -> enqueue(() -> help(peer, inquiry));
             case Report report -> enqueue(() -> heard(peer, report));
-            case Probe probe
-            when running != null && running.term() <= probe.term() -> {
-                postbox.send(peer, new ProbeReply(probe.term(), probe.round(), probe.pulse()));
-                if (probe.pulse()) {
-                    // The answer to this empty append also tells a new leader where our logs surely match.
-                    enqueue(() ->
-                            running.receive(peer, new Append(probe.term(), Position.START, List.of(), 0, NO_FLOW)));
-                }
-            }
-            case ProbeReply reply
-            when running != null -> {
-                rounds.reply(peer, reply.term(), reply.round())
-                        .ifPresent(round -> listener.confirmed(reply.term(), round));
-                if (reply.pulse()) {
-                    enqueue(() -> running.receive(peer, new Appended(reply.term(), 0, NO_FLOW)));
-                }
-            }
+            case Probe probe when running != null -> probes.probed(peer, probe, running);
+            case ProbeReply reply when running != null -> probes.answered(peer, reply, running);
             case PeerMessage.Raft message
             when running != null ->
                 enqueue(() -> {
@@ -197,7 +182,7 @@ public final class RaftMember {
                         running.receive(peer, message);
                     }
                 });
-            default -> {} // A deposed leader's probe, or not for a member that is still recovering.
+            default -> {} // Not for a member that is still recovering.
         }
     }
 
@@ -215,8 +200,7 @@ public final class RaftMember {
         if (running != null) {
             int term = running.term();
             if (running.leads(term)) {
-                boolean well = !running.isStuck(host.pulseThread().nanos(), status.syncNanos());
-                postbox.broadcast(new Probe(term, rounds.latest(term), well));
+                probes.pulse(term, !running.isStuck(host.pulseThread().nanos(), status.syncNanos()));
             }
         }
         host.pulseThread().schedule(this::pulse, PULSE_NANOS);
@@ -250,7 +234,7 @@ public final class RaftMember {
         Role starting = log.isIntact() ? Role.RECOVERING : Role.BLANK;
         Role role = running == null ? starting : running.leads(log.term()) ? Role.LEADER : Role.FOLLOWER;
         return new MemberStatus(
-                role, log.term(), log.end(), log.syncNanos(), log.slowestSyncNanos(), listener.audience());
+                role, log.term(), log.end(), log.syncNanos(), log.slowestSyncNanos(), listener.reach(), diskTrouble);
     }
 
     private void heard(String peer, Report report) {
@@ -268,17 +252,54 @@ public final class RaftMember {
             awaited = recovery.awaited();
             return;
         }
+        awaited = List.of();
+        if (host.logThread().nanos() < rewriteAtNanos) {
+            return;
+        }
         try {
             log.reset(Math.max(recovery.highestTerm(), log.term()), group.self(), recovery.log());
         } catch (IOException e) {
-            listener.failed(e);
+            stepAside(e);
             return;
         }
         recovery = null;
-        awaited = List.of();
-        Consensus running = new Consensus(group, log, postbox, listener, host.logThread(), host.random());
+        if (diskTrouble != null) {
+            LOG.info("{} can write its log again, and takes part", group.self());
+            diskTrouble = null;
+            // Raft is about to apply the log from its beginning.
+            listener.restore(emptyState);
+        }
+        Consensus running =
+                new Consensus(group, log, postbox, listener, host.logThread(), host.random(), this::stepAside);
         running.start();
         consensus = running;
+        status = describe();
+    }
+
+    private Recovery newRecovery() {
+        return new Recovery(group, host.random().nextLong(), log.isIntact(), log.term(), log.image());
+    }
+
+    private void stepAside(IOException cause) {
+        if (diskTrouble == null) {
+            LOG.error("{} cannot write its log, and takes no part until it can: {}", group.self(), cause.toString());
+        }
+        diskTrouble = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        rewriteAtNanos = host.logThread().nanos() + REWRITE_PAUSE_NANOS;
+        Consensus running = consensus;
+        consensus = null;
+        if (running != null) {
+            running.stop();
+        }
+        try {
+            log = DurableLog.open(host.file(), host.logThread()::nanos);
+        } catch (IOException e) {
+            listener.failed(e);
+        }
+        if (recovery == null) {
+            postbox.changeTicket(host.random().nextLong());
+            recovery = newRecovery();
+        }
         status = describe();
     }
 
@@ -307,7 +328,7 @@ public final class RaftMember {
             LogImage copy = log.end().isAfter(inquiry.have()) ? log.image() : null;
             postbox.send(peer, new Report(inquiry.start(), describe(), copy));
         } catch (IOException e) {
-            listener.failed(e);
+            stepAside(e);
         }
     }
 }

@@ -40,6 +40,7 @@ final class RaftTime implements RaftNodeExecutor {
     private volatile long lastTaskNanos;
     private long elections;
     private int electionsWithoutLeader;
+    private boolean stopped;
 
     RaftTime(Scheduler thread, RandomGenerator random, LongSupplier syncNanos) {
         this.syncNanos = syncNanos;
@@ -69,6 +70,15 @@ final class RaftTime implements RaftNodeExecutor {
     /** Makes the leader count as silent now. */
     void skipTimeout() {
         runningNanos += SILENT_TICKS_BEFORE_ELECTION * TICK_NANOS;
+    }
+
+    /** No further task runs. */
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
     }
 
     void leaderFound() {
@@ -112,6 +122,9 @@ final class RaftTime implements RaftNodeExecutor {
     }
 
     private void run(Runnable task) {
+        if (stopped) {
+            return;
+        }
         long now = thread.nanos();
         runningNanos += Math.min(now - lastTaskNanos, 2 * TICK_NANOS);
         lastTaskNanos = now;

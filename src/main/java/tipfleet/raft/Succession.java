@@ -10,23 +10,37 @@ final class Succession {
     private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(100);
     private static final int QUICKER_BY = 5;
 
-    private boolean outreachedBefore;
+    /** When clients die, the peers' figures fall a hello later than our own. */
+    private static final int HELLOS_DWARFED = 2;
+
+    /** 2 s. The links of one client open within 0.4 s of each other, and time out within 1 s. */
+    private static final int HELLOS_EXCEEDED = 10;
+
+    private int dwarfed;
+    private int exceeded;
+    private int readersBefore;
 
     /** Asked once for each round of hellos. Returns the test for a peer that would lead much better. */
     Predicate<MemberStatus> betterThan(MemberStatus own, Collection<MemberStatus> peers) {
-        boolean outreached = peers.stream().anyMatch(peer -> !reachesEnough(own, peer));
-        // When clients die, the peers' figures fall a hello later than our own.
-        boolean lasting = outreached && outreachedBefore;
-        outreachedBefore = outreached;
-        if (lasting) {
-            return peer -> !reachesEnough(own, peer);
+        Predicate<MemberStatus> dwarfs = peer -> peer.reach().dwarfs(own.reach());
+        Predicate<MemberStatus> exceeds = peer -> peer.reach().exceeds(own.reach());
+        // In a storm of joins the leader, being the busiest, takes its links last.
+        boolean gaining = own.reach().readers() > readersBefore;
+        readersBefore = own.reach().readers();
+        dwarfed = peers.stream().anyMatch(dwarfs) ? Math.min(dwarfed + 1, HELLOS_DWARFED) : 0;
+        exceeded = peers.stream().anyMatch(exceeds) && !gaining ? Math.min(exceeded + 1, HELLOS_EXCEEDED) : 0;
+        if (dwarfed == HELLOS_DWARFED) {
+            return dwarfs;
+        } else if (exceeded == HELLOS_EXCEEDED) {
+            return exceeds;
         }
         return peer -> own.syncNanos() > SLOW_SYNC_NANOS
                 && peer.slowestSyncNanos() <= own.syncNanos() / QUICKER_BY
                 && reachesEnough(peer, own);
     }
 
+    /** Whether it could take over from the other, and not have to hand back. */
     static boolean reachesEnough(MemberStatus member, MemberStatus other) {
-        return 2L * member.audience() >= other.audience();
+        return !other.reach().exceeds(member.reach());
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.coordinator.HollowFleet.until;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +73,31 @@ class CoordinatorFaultsIT {
         int term = fleet.cutReplicasOffFromLeader();
         fleet.advance();
         assertThat(fleet.admin.fleet().coordinators()).anyMatch(node -> node.term() > term);
+    }
+
+    @Test
+    void aLeaderGivesWayWhenItLosesTheFeedAndAnotherWhileItsDiskIsFull() throws Exception {
+        LocalNode full = fleet.leader();
+        limitFileSize(full, "0");
+        fleet.advance();
+        until(
+                "the fleet says why",
+                () -> fleet.admin.fleet().alarms().stream()
+                        .anyMatch(alarm -> alarm.message().startsWith(full.id() + " cannot write its log")));
+        assertThat(votes(full)).isFalse();
+        limitFileSize(full, "unlimited");
+        fleet.awaitAllVoting();
+        until("it has caught up", () -> {
+            FleetView.TipView tip = fleet.ownViewOf(full).tip();
+            return tip != null && tip.height() == 2;
+        });
+
+        try (ServerSocket deadEnd = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            LocalNode cutOff = fleet.leader();
+            fleet.cutFeedOffFrom(cutOff, deadEnd);
+            until("another leads", () -> !fleet.leader().equals(cutOff));
+            fleet.advance();
+        }
     }
 
     @Test
@@ -179,6 +206,12 @@ class CoordinatorFaultsIT {
     private boolean awaitsOnly(LocalNode node, LocalNode awaited) throws Exception {
         return fleet.viewOf(node).alarms().stream()
                 .anyMatch(alarm -> alarm.message().equals(Alarms.recovering(List.of(awaited.id()))));
+    }
+
+    /** Writes then fail as on a full disk, which only root could make. */
+    private static void limitFileSize(LocalNode node, String bytes) throws Exception {
+        Process prlimit = new ProcessBuilder("prlimit", "--pid=" + node.pid(), "--fsize=" + bytes + ":").start();
+        assertThat(prlimit.waitFor()).isZero();
     }
 
     private static Path log(LocalNode node) {

@@ -6,17 +6,21 @@ import static org.awaitility.Awaitility.await;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.HdrHistogram.Recorder;
 import org.awaitility.core.ConditionFactory;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Endpoint;
 import tipfleet.control.AdminClient;
 import tipfleet.control.CoordinatorLinks;
 import tipfleet.control.FleetView;
@@ -28,6 +32,7 @@ import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.net.ApiClient;
 import tipfleet.net.Network;
+import tipfleet.net.Ports;
 import tipfleet.net.Transport;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReadMode;
@@ -48,7 +53,7 @@ final class HollowFleet implements AutoCloseable {
 
     private final Network network;
     private final EventLoopGroup loops;
-    private final CoordinatorLinks feed;
+    private CoordinatorLinks feed;
     private volatile Outbox<FromFeed> leaderLink;
     private volatile BlockInfo head;
 
@@ -138,6 +143,14 @@ final class HollowFleet implements AutoCloseable {
                 .orElseThrow();
         replicas.forEach(replica -> replica.cutOffFromTerm = term);
         return term;
+    }
+
+    /** The feed dials afresh, and for this node it gets a port that is ours and never answers. */
+    void cutFeedOffFrom(LocalNode node, ServerSocket deadEnd) {
+        Map<String, Endpoint> endpoints = new HashMap<>(seats.endpoints());
+        endpoints.put(node.id(), new Endpoint(node.endpoint().host(), deadEnd.getLocalPort() - Ports.internal(0)));
+        feed.close();
+        feed = CoordinatorLinks.ofFeed(network, loops.next(), new Seats(endpoints), this::toFeed, link -> {});
     }
 
     void addReplicas(int count) {

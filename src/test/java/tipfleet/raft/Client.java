@@ -15,7 +15,7 @@ final class Client implements LogListener {
     private final Consumer<Runnable> whenThreadGetsThere;
     private final Queue<Long> proposed = new ArrayDeque<>();
     private final NavigableMap<Long, Integer> appliedAnywhereAtRound = new TreeMap<>();
-    int audience = 10;
+    Reach reach = new Reach(10, true);
     private int applied;
     private int leadingTerm;
     private long round;
@@ -92,8 +92,8 @@ final class Client implements LogListener {
     }
 
     @Override
-    public int audience() {
-        return audience;
+    public Reach reach() {
+        return reach;
     }
 
     @Override

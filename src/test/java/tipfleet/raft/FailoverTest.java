@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. */
@@ -69,7 +70,8 @@ class FailoverTest {
     void leadershipGoesToAMemberThatTheClientsCanReach() {
         SimulatedCluster cluster = SimulatedCluster.started(5, 1);
         SimulatedMachine reachable = cluster.followers().getLast();
-        cluster.machines.forEach(machine -> machine.client().audience = machine.equals(reachable) ? 10 : 2);
+        cluster.machines.forEach(
+                machine -> machine.client().reach = new Reach(machine.equals(reachable) ? 10 : 2, true));
         cluster.await("it leads", 700, () -> reachable.client().leads());
 
         reachable.syncNanos = millis(300);
@@ -77,12 +79,66 @@ class FailoverTest {
         assertThat(cluster.history.termsLed).hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "100, false, 100, true, true",
+        "100, false, 96, true, true",
+        "100, false, 90, true, false",
+        "90, true, 100, false, true",
+        "96, true, 100, true, false",
+        "2, true, 3, true, true"
+    })
+    void aLeaderGivesWayOnceForTheWriterOrForMoreReaders(
+            int readers, boolean writer, int othersReaders, boolean othersWriter, boolean givesWay) {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.followers().forEach(other -> other.client().reach = new Reach(othersReaders, othersWriter));
+        cluster.leader().client().reach = new Reach(readers, writer);
+
+        cluster.run(1_500);
+        assertThat(cluster.history.termsLed).hasSize(1);
+        cluster.run(20_000);
+        assertThat(cluster.history.termsLed).hasSize(givesWay ? 2 : 1);
+    }
+
+    @Test
+    void aLeaderThatIsStillTakingLinksKeepsItsPlace() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.followers().forEach(other -> other.client().reach = new Reach(1_000, true));
+        for (int links = 500; links <= 1_000; links += 50) {
+            cluster.leader().client().reach = new Reach(links, true);
+            cluster.run(1_000);
+        }
+        assertThat(cluster.history.termsLed).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void membersWithFullDisksStepAsideAndReturnWhenThereIsRoom(int size) {
+        SimulatedCluster cluster = SimulatedCluster.started(size, 1);
+        SimulatedMachine first = cluster.leader();
+        first.diskFull = true;
+        cluster.await("it steps aside", 100, () -> !first.client().leads());
+        assertThat(first.member().status().diskTrouble()).contains("No space");
+        if (size > 1) {
+            cluster.awaitProgress(1_000);
+        }
+
+        cluster.machines.forEach(machine -> machine.diskFull = true);
+        cluster.run(5_000);
+        assertThat(cluster.findLeader()).isEmpty();
+
+        cluster.machines.forEach(machine -> machine.diskFull = false);
+        cluster.awaitProgress(2_000);
+        cluster.await("all vote", 1_000, () -> cluster.machines.stream().allMatch(SimulatedMachine::votes));
+        assertThat(first.member().status().diskTrouble()).isNull();
+    }
+
     @Test
     void clientsThatDieMoveNoLeadership() {
         for (int delay = 0; delay < 200; delay += 10) {
             SimulatedCluster cluster = SimulatedCluster.started(3, delay);
             cluster.run(delay);
-            cluster.machines.forEach(machine -> machine.client().audience = 0);
+            cluster.machines.forEach(machine -> machine.client().reach = new Reach(0, false));
             cluster.run(2000);
             assertThat(cluster.history.termsLed).hasSize(1);
         }

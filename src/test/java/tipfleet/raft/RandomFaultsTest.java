@@ -81,7 +81,7 @@ class RandomFaultsTest {
         }
 
         private void strike(SimulatedMachine victim) {
-            switch (random.nextInt(14)) {
+            switch (random.nextInt(15)) {
                 case 0 -> victim.crash();
                 case 1 -> cluster.kill(victim);
                 case 2 -> victim.pause(millis(random.nextInt(2000)));
@@ -96,6 +96,7 @@ class RandomFaultsTest {
                     cluster.machines.forEach(SimulatedMachine::crash);
                     cluster.machines.forEach(SimulatedMachine::start);
                 }
+                case 12 -> victim.diskFull = true;
                 default -> calm();
             }
         }
@@ -125,6 +126,7 @@ class RandomFaultsTest {
             cluster.heal();
             for (SimulatedMachine machine : cluster.machines) {
                 machine.syncNanos = millis(1);
+                machine.diskFull = false;
                 machine.start();
             }
         }

@@ -16,6 +16,7 @@ import java.util.Random;
 final class SimulatedMachine {
     final Group group;
     byte[] disk = new byte[0];
+    boolean diskFull;
     long syncNanos = SimulatedCluster.millis(1);
 
     private final SimulatedCluster cluster;
@@ -113,15 +114,23 @@ final class SimulatedMachine {
         }
 
         @Override
-        public void append(byte[] bytes) {
+        public void append(byte[] bytes) throws IOException {
             int torn = cluster.random.nextInt(bytes.length);
             later(() -> disk = MemoryLogFile.join(disk, Arrays.copyOf(bytes, torn)));
+            requireRoom();
             sync(() -> disk = MemoryLogFile.join(disk, Arrays.copyOfRange(bytes, torn, bytes.length)));
         }
 
         @Override
-        public void replace(byte[] content) {
+        public void replace(byte[] content) throws IOException {
+            requireRoom();
             sync(() -> disk = content);
+        }
+
+        private void requireRoom() throws IOException {
+            if (diskFull) {
+                throw new IOException("No space left on device");
+            }
         }
 
         private void sync(Runnable write) {
