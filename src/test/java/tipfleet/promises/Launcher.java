@@ -23,16 +23,24 @@ final class Launcher {
                 .toList());
     }
 
+    /** For JVMs that live for seconds, and those that they start: the optimising compiler would only take cores. */
+    static ProcessBuilder startingQuickly(ProcessBuilder builder) {
+        builder.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
+        return builder;
+    }
+
     static Result run(Object... arguments) throws IOException, InterruptedException {
+        return run(command(arguments));
+    }
+
+    static Result run(ProcessBuilder command) throws IOException, InterruptedException {
         Path out = Files.createTempFile("tipfleet", ".out");
         Path err = Files.createTempFile("tipfleet", ".err");
-        Process process = command(arguments)
-                .redirectOutput(out.toFile())
-                .redirectError(err.toFile())
-                .start();
+        Process process =
+                command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
         try {
             if (!process.waitFor(PATIENCE)) {
-                throw new AssertionError("tipfleet " + arguments[0] + " did not end: " + Files.readString(err));
+                throw new AssertionError(command.command() + " did not end: " + Files.readString(err));
             }
             return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
         } finally {

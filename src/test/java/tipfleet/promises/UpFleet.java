@@ -42,7 +42,7 @@ final class UpFleet implements AutoCloseable {
         Path fleetFile = directory.resolve("fleet.json");
         Path output = directory.resolveSibling(directory.getFileName() + ".out");
         Files.deleteIfExists(fleetFile);
-        up = startingQuickly(Launcher.command(command.toArray()))
+        up = Launcher.startingQuickly(Launcher.command(command.toArray()))
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
@@ -204,7 +204,7 @@ final class UpFleet implements AutoCloseable {
 
     /** Runs the node's {@code command}, from a folder that has nothing to do with the fleet. */
     void restart(String id) throws IOException {
-        Process process = startingQuickly(new ProcessBuilder(node(id).path("command")
+        Process process = Launcher.startingQuickly(new ProcessBuilder(node(id).path("command")
                         .valueStream()
                         .map(JsonNode::asString)
                         .toList()))
@@ -250,12 +250,6 @@ final class UpFleet implements AutoCloseable {
                 .pollInterval(Duration.ofMillis(25))
                 .ignoreExceptionsInstanceOf(IOException.class)
                 .until(ask, wanted);
-    }
-
-    /** These nodes live for seconds, so the optimising compiler would only take cores from the rest. */
-    private static ProcessBuilder startingQuickly(ProcessBuilder builder) {
-        builder.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
-        return builder;
     }
 
     private static void shell(String script, Path... paths) throws IOException, InterruptedException {
