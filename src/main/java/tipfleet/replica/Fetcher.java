@@ -9,11 +9,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,8 @@ final class Fetcher {
 
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-    private record Download(BlockInfo block, boolean live, long startNanos, CompletableFuture<Void> fetch) {}
+    /** @param drop ends it and frees its file, also while it waits behind a stuck disk, but not once the store has it */
+    private record Download(BlockInfo block, boolean live, long startNanos, Runnable drop) {}
 
     private final BlockStore store;
     private final Relay relay;
@@ -69,7 +72,7 @@ final class Fetcher {
         }
         List.copyOf(running.values()).stream()
                 .filter(download -> !chosen.contains(download.block()))
-                .forEach(download -> download.fetch().cancel(false));
+                .forEach(download -> download.drop().run());
         for (BlockInfo block : chosen) {
             boolean isLive = live.test(block);
             if (clock.getAsLong() - pausedUntilNanos >= 0
@@ -118,27 +121,33 @@ final class Fetcher {
             return;
         }
         CompletableFuture<Void> fetch = live ? relay.fetch(block, staging) : relay.fetchOld(block, staging);
-        running.put(block.hash(), new Download(block, live, clock.getAsLong(), fetch));
-        fetch.thenRunAsync(() -> add(block, staging), adders)
-                .whenCompleteAsync((_, failure) -> finished(block, staging, fetch.isCancelled(), failure), importer);
+        AtomicBoolean claimed = new AtomicBoolean();
+        CompletableFuture<Void> added = fetch.thenRunAsync(() -> add(block, staging, claimed), adders);
+        added.whenCompleteAsync((_, failure) -> finished(block, staging, failure), importer);
+        running.put(block.hash(), new Download(block, live, clock.getAsLong(), () -> {
+            if (!claimed.getAndSet(true)) {
+                added.complete(null);
+                fetch.cancel(false);
+            }
+        }));
     }
 
-    private void add(BlockInfo block, Path staging) {
+    private void add(BlockInfo block, Path staging, AtomicBoolean claimed) {
         try {
             stalls.await();
-            store.add(block, staging);
+            if (!claimed.getAndSet(true)) {
+                store.add(block, staging);
+            }
         } catch (IOException | InterruptedException e) {
             throw new CompletionException(e);
         }
     }
 
-    private void finished(BlockInfo block, Path staging, boolean cancelled, @Nullable Throwable failure) {
+    private void finished(BlockInfo block, Path staging, @Nullable Throwable failure) {
         running.remove(block.hash());
-        if (failure == null) {
+        if (failure == null && store.has(block.hash())) {
             trouble = null;
-            return;
-        }
-        if (!cancelled) {
+        } else if (failure != null && !(failure.getCause() instanceof CancellationException)) {
             failed(block, failure.getCause() == null ? failure : failure.getCause());
         }
         try {

@@ -1,20 +1,29 @@
 package tipfleet.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.blockfile.ChunkDigests;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Peer;
+import tipfleet.chain.Sources;
 import tipfleet.ledger.BlockHeader;
 import tipfleet.ledger.Hash;
 import tipfleet.net.Credentials;
@@ -23,11 +32,16 @@ import tipfleet.net.Transport;
 import tipfleet.node.Resources;
 import tipfleet.relay.BlockFiles;
 import tipfleet.relay.Relay;
+import tipfleet.store.BlockStore;
 import tipfleet.store.Stores;
 
-/** A replica whose relay has no sources, so that no block ever arrives. */
 class FetcherTest {
     private final Resources open = new Resources();
+    private final Stalls stalls = new Stalls(null);
+    private final Queue<Runnable> importer = new ConcurrentLinkedQueue<>();
+    private Relay source;
+    private Relay relay;
+    private BlockStore store;
     private Fetcher fetcher;
     private long nowNanos;
 
@@ -36,8 +50,10 @@ class FetcherTest {
         EventLoopGroup loops = Transport.eventLoops("test-relay", 1);
         open.add(() -> Transport.stop(loops));
         Network network = Network.loopback(Credentials.generate());
-        Relay relay = open.add(Relay.start(network, 0, loops.next(), new NoFiles(), new PrometheusRegistry()));
-        fetcher = new Fetcher(open.add(Stores.open(data)), relay, new Stalls(null), _ -> {}, () -> nowNanos);
+        source = open.add(Relay.start(network, 0, loops.next(), new NoFiles(), new PrometheusRegistry()));
+        relay = open.add(Relay.start(network, 0, loops.next(), new NoFiles(), new PrometheusRegistry()));
+        store = open.add(Stores.open(data));
+        fetcher = new Fetcher(store, relay, stalls, importer::add, () -> nowNanos);
     }
 
     @AfterEach
@@ -62,6 +78,33 @@ class FetcherTest {
         assertThat(fetcher.overdue(block(1000)))
                 .as("peers have been asked for it")
                 .isTrue();
+    }
+
+    @Test
+    void blocksThatAForkTakesAwayLeaveNoFilesBehindAStuckDisk(@TempDir Path feed) throws IOException {
+        List<BlockInfo> blocks = new ArrayList<>();
+        List<Path> staged = new ArrayList<>();
+        for (int height = 0; height < 5; height++) {
+            byte[] bytes = {(byte) height};
+            ChunkDigests digests = ChunkDigests.of(ByteBuffer.wrap(bytes));
+            BlockInfo block = new BlockInfo(block(height).header(), bytes.length, digests.root());
+            source.seed(block, digests, Files.write(feed.resolve("block-" + height), bytes));
+            blocks.add(block);
+            staged.add(store.stagingPath(block));
+        }
+        List<Peer> peers = List.of(new Peer("feed", source.endpoint(), source.endpoint()));
+        relay.sources(new Sources(peers, peers));
+        stalls.stallFor(Duration.ofDays(1));
+        fetcher.want(blocks, _ -> true);
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() ->
+                        assertThat(staged).allSatisfy(file -> assertThat(file).hasSize(1)));
+
+        fetcher.want(List.of(), _ -> true);
+        importer.forEach(Runnable::run);
+
+        assertThat(staged).allSatisfy(file -> assertThat(file).doesNotExist());
+        assertThat(fetcher.trouble()).isNull();
     }
 
     private void takeTurn(List<BlockInfo> wanted) {
