@@ -45,7 +45,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Patience patience = new Patience();
 
     private State state = State.FREE;
-    private boolean awaitingTurn;
     private boolean ending;
     private @Nullable Subscription subscription;
     private int queuedBytes;
@@ -70,10 +69,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (!awaitingTurn) {
-            awaitingTurn = true;
-            dispatcher.awaitTurn(this);
-        }
+        dispatcher.giveTurn(this);
     }
 
     @Override
@@ -240,7 +236,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** The oldest {@code decidedCount} requests take {@code decision}; later ones arrived too late for it. */
     private void serve(Admission decision, int decidedCount) {
-        awaitingTurn = false;
         try {
             answerWhileSocketKeepsUp(decision, decidedCount);
         } catch (RuntimeException e) {

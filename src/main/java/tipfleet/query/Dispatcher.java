@@ -31,7 +31,7 @@ final class Dispatcher {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Rounds freshRounds;
     private final Rounds decidedRounds;
-    private List<Connection> unserved = new ArrayList<>();
+    private final Runnable endFreshRound;
     private List<Connection> unasked = new ArrayList<>();
     private long heldBytes;
     private boolean stopping;
@@ -40,8 +40,9 @@ final class Dispatcher {
         this.service = service;
         this.responder = new Responder(service);
         stopped.thenRun(responder::release);
-        this.freshRounds = new Rounds(service.limits.queueDelay());
-        this.decidedRounds = new Rounds(service.limits.queueDelay());
+        this.freshRounds = new Rounds(service.limits.queueDelay(), System::nanoTime);
+        this.decidedRounds = new Rounds(service.limits.queueDelay(), System::nanoTime);
+        this.endFreshRound = freshRounds::end;
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
         long tickNanos = Math.min(TICK_NANOS, service.limits.stallTimeout().toNanos() / 2);
@@ -72,21 +73,19 @@ final class Dispatcher {
         }
     }
 
-    /** Serves the connection once every ready socket has been read, when it is known how many are waiting. */
-    void awaitTurn(Connection connection) {
-        if (unserved.isEmpty()) {
-            loop.execute(this::serveRound);
+    /**
+     * Serves a connection that has just been read, while its state is still in the processor's caches. The loop runs no
+     * task until it has read every socket that was ready, so a task marks the end of the round.
+     */
+    void giveTurn(Connection connection) {
+        if (!freshRounds.isRunning()) {
+            loop.execute(endFreshRound);
         }
-        unserved.add(connection);
-    }
-
-    private void serveRound() {
-        List<Connection> round = unserved;
-        unserved = new ArrayList<>();
-        freshRounds.run(
-                round.size(),
-                turn -> round.get(turn).serve(),
-                turn -> round.get(turn).shed());
+        if (freshRounds.refusesNext()) {
+            connection.shed();
+        } else {
+            connection.serve();
+        }
     }
 
     /** Puts the connection in the next batch, which goes to the gate once this round is over. */
@@ -113,10 +112,10 @@ final class Dispatcher {
     private void apply(Admission admission, List<Connection> batch, int[] counts, long askedNanos) {
         try {
             service.metrics.waitedForGate(Arrays.stream(counts).sum(), System.nanoTime() - askedNanos);
-            decidedRounds.run(
-                    counts.length,
-                    turn -> batch.get(turn).decided(admission, counts[turn]),
-                    turn -> batch.get(turn).decided(Refusals.OVERLOADED, counts[turn]));
+            for (int turn = 0; turn < counts.length; turn++) {
+                batch.get(turn).decided(decidedRounds.refusesNext() ? Refusals.OVERLOADED : admission, counts[turn]);
+            }
+            decidedRounds.end();
         } finally {
             release(admission);
         }

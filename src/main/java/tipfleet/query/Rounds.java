@@ -1,10 +1,11 @@
 package tipfleet.query;
 
 import java.time.Duration;
-import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 
 /**
- * Gives waiting connections their turns, and decides which to refuse when there are too many to answer in time.
+ * Decides which turns to refuse when too many connections are waiting to answer them all in time. A round is one turn
+ * for each connection that was waiting when it began, so its length is about how long the last of them waited.
  *
  * <p>Each stretch of the allowed delay that a round runs for is a strike, and a round that ends in time clears them.
  * Several strikes are overload. A pause, however long, is only one.
@@ -14,36 +15,61 @@ import java.util.function.IntConsumer;
  */
 final class Rounds {
     private static final int STRIKES_BEFORE_REFUSING = 4;
-    private static final int REFUSING_PERCENT = 10;
+    private static final int REFUSING_PERCENT = 5;
 
     private final long delayNanos;
+    private final LongSupplier clock;
     private int strikes;
 
-    Rounds(Duration queueDelay) {
+    private boolean running;
+    private long startNanos;
+    private long waitedNanos;
+    private long struckNanos;
+    private long refusingNanos;
+    private boolean refusing;
+
+    Rounds(Duration queueDelay, LongSupplier nanoClock) {
         delayNanos = queueDelay.toNanos();
+        clock = nanoClock;
     }
 
-    /** Calls {@code answer} or {@code refuse} for each of {@code count} turns, in order. */
-    void run(int count, IntConsumer answer, IntConsumer refuse) {
-        long startNanos = System.nanoTime();
-        long waitedNanos = 0;
-        long struckNanos = 0;
-        long refusingNanos = 0;
-        for (int turn = 0; turn < count; turn++) {
-            boolean refusing = strikes == STRIKES_BEFORE_REFUSING
-                    && waitedNanos > delayNanos
-                    && refusingNanos * 100 < waitedNanos * REFUSING_PERCENT;
-            (refusing ? refuse : answer).accept(turn);
-            long turnNanos = System.nanoTime() - startNanos - waitedNanos;
-            waitedNanos += turnNanos;
-            refusingNanos += refusing ? turnNanos : 0;
-            if (waitedNanos - struckNanos > delayNanos) {
-                struckNanos = waitedNanos;
-                strikes = Math.min(strikes + 1, STRIKES_BEFORE_REFUSING);
-            }
+    boolean isRunning() {
+        return running;
+    }
+
+    /** Begins a turn, and with it a round if none is running. Returns whether to refuse it. */
+    boolean refusesNext() {
+        if (running) {
+            endTurn();
+        } else {
+            running = true;
+            startNanos = clock.getAsLong();
+            waitedNanos = 0;
+            struckNanos = 0;
+            refusingNanos = 0;
         }
+        refusing = strikes == STRIKES_BEFORE_REFUSING
+                && waitedNanos > delayNanos
+                && refusingNanos * 100 < waitedNanos * REFUSING_PERCENT;
+        return refusing;
+    }
+
+    /** Ends the round that is running. */
+    void end() {
+        endTurn();
+        running = false;
         if (waitedNanos <= delayNanos) {
             strikes = 0;
+        }
+    }
+
+    private void endTurn() {
+        long turnNanos = clock.getAsLong() - startNanos - waitedNanos;
+        waitedNanos += turnNanos;
+        refusingNanos += refusing ? turnNanos : 0;
+        if (waitedNanos - struckNanos > delayNanos) {
+            struckNanos = waitedNanos;
+            strikes = Math.min(strikes + 1, STRIKES_BEFORE_REFUSING);
         }
     }
 }

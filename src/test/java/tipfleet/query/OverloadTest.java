@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -17,6 +17,9 @@ import tipfleet.rpc.JsonRpc;
 class OverloadTest {
     private static final Duration DELAY = Duration.ofMillis(10);
     private static final Duration LONG = Duration.ofSeconds(60);
+
+    private long nowNanos;
+    private final Rounds rounds = new Rounds(DELAY, () -> nowNanos);
 
     @ParameterizedTest
     @EnumSource(names = {"LEASE", "CONFIRM"})
@@ -52,41 +55,39 @@ class OverloadTest {
 
     @Test
     void aPauseRefusesNobody() {
-        Rounds rounds = new Rounds(DELAY);
-        List<Integer> refused = new ArrayList<>();
-
-        rounds.run(4, turn -> work(turn == 0 ? DELAY.multipliedBy(20) : Duration.ZERO), refused::add);
-
-        assertThat(refused).isEmpty();
+        assertThat(refusedInRound(4, turn -> turn == 0 ? DELAY.multipliedBy(20) : Duration.ZERO, Duration.ZERO))
+                .isEmpty();
     }
 
     @Test
     void oneEndlessRoundIsOverloadToo() {
-        List<Integer> refused = new ArrayList<>();
-
-        new Rounds(DELAY).run(10, _ -> work(DELAY.multipliedBy(2)), refused::add);
-
-        assertThat(refused).first().isEqualTo(4);
+        assertThat(refusedInRound(10, _ -> DELAY.multipliedBy(2), Duration.ZERO))
+                .first()
+                .isEqualTo(4);
     }
 
     @Test
     void refusalsNeverCrowdOutAnswers() {
-        Rounds rounds = new Rounds(DELAY);
         List<Integer> refused = new ArrayList<>();
 
         for (int round = 0; round < 3; round++) {
-            rounds.run(100, _ -> work(Duration.ofMillis(1)), turn -> {
-                refused.add(turn);
-                work(Duration.ofMillis(50));
-            });
+            refused.addAll(refusedInRound(100, _ -> Duration.ofMillis(1), Duration.ofMillis(50)));
         }
 
         assertThat(refused).hasSizeBetween(1, 50);
     }
 
-    private static void work(Duration time) {
-        for (long end = System.nanoTime() + time.toNanos(); System.nanoTime() - end < 0; ) {
-            LockSupport.parkNanos(end - System.nanoTime());
+    private List<Integer> refusedInRound(int turns, IntFunction<Duration> answering, Duration refusing) {
+        List<Integer> refused = new ArrayList<>();
+        for (int turn = 0; turn < turns; turn++) {
+            if (rounds.refusesNext()) {
+                refused.add(turn);
+                nowNanos += refusing.toNanos();
+            } else {
+                nowNanos += answering.apply(turn).toNanos();
+            }
         }
+        rounds.end();
+        return refused;
     }
 }
