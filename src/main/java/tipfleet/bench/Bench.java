@@ -73,6 +73,7 @@ public final class Bench {
         List<LocalNode> replicas = fleet.nodes(Role.REPLICA);
         List<URI> urls = replicas.stream().map(LocalNode::url).toList();
         try (var ledger = FollowedLedger.of(urls, wholeTime())) {
+            FollowedLedger.awaitServing(urls);
             var progress = new Progress(out, settings.workload()).andThen(results);
             Report report = meter.measure(ledger, urls, settings.workload(), progress);
             out.print(ReportText.of(report));

@@ -56,6 +56,7 @@ final class OneCorePhase {
         pinned.stop();
         pinned.start(process -> process.command(Cores.pinned(search.core(), process.command())));
         pinned.awaitListening();
+        FollowedLedger.awaitServing(List.of(pinned.url()));
         measure(pinned, WARM_UP_RATE, search.stepTime().multipliedBy(WARM_UP_STEPS - 1));
 
         var rates = new RateSearch();

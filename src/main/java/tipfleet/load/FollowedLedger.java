@@ -52,6 +52,13 @@ public final class FollowedLedger implements AutoCloseable {
         return new FollowedLedger(name);
     }
 
+    /** Waits until each of the replicas has answered from a tip. */
+    public static void awaitServing(List<URI> replicas) throws InterruptedException {
+        for (URI replica : replicas) {
+            firstTip(List.of(replica));
+        }
+    }
+
     public LedgerSettings settings() {
         return model.settings();
     }

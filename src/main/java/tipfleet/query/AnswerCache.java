@@ -39,12 +39,12 @@ final class AnswerCache {
         return entry == null ? null : new Answer(entry.status(), bodies.nioBuffer(entry.offset(), entry.length()));
     }
 
-    /** Offers the answer to the query that {@link #get} has just missed. */
-    void offer(Route.Query query, Answer answer) {
+    /** Offers the answer to a query that {@link #get} has missed. */
+    void offer(Tip at, Route.Query query, Answer answer) {
         int hash = query.hashCode();
         int slot = Math.floorMod(hash, missed.length);
         int length = answer.body().remaining();
-        if (missed[slot] != hash || length > MAX_BODY_BYTES) {
+        if (missed[slot] != hash || !at.equals(tip) || length > MAX_BODY_BYTES) {
             missed[slot] = hash;
             return;
         }

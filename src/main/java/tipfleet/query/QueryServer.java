@@ -25,7 +25,7 @@ import tipfleet.node.SetupException;
  *
  * <p>A request goes from the socket through {@link RequestDecoder} and {@link Router} into its {@link Connection}'s
  * queue. It is admitted by the {@link TipGate}, at once under a lease or in a {@link Dispatcher}'s batch, answered by
- * {@link Queries} and written by {@link Responses}, all on one event loop.
+ * {@link Queries} and written by {@link Responses}, all on one event loop. While the {@link DiskWatch} finds the data cold, other threads do the reading.
  */
 public final class QueryServer implements AutoCloseable {
     /** Longer than the gate takes to decide, so only clients that do not read are cut off by a stop. */
@@ -38,7 +38,7 @@ public final class QueryServer implements AutoCloseable {
     private final Map<EventExecutor, Dispatcher> dispatchers = new LinkedHashMap<>();
     private final Channel listener;
 
-    private QueryServer(Endpoint endpoint, Service service, EventLoopGroup loops) {
+    QueryServer(Endpoint endpoint, Service service, EventLoopGroup loops) {
         this.service = service;
         List<EventExecutor> executors =
                 StreamSupport.stream(loops.spliterator(), false).toList();
@@ -68,7 +68,7 @@ public final class QueryServer implements AutoCloseable {
             RpcHandler rpc,
             PrometheusRegistry registry,
             EventLoopGroup loops) {
-        return new QueryServer(endpoint, new Service(limits, gate, rpc, registry), loops);
+        return new QueryServer(endpoint, new Service(limits, gate, rpc, registry, DiskWatch.ofKernel()), loops);
     }
 
     /** The port in use, which matters when the endpoint asked for any. */

@@ -12,8 +12,11 @@ import tipfleet.query.TipGate.Refused;
 
 /** Gives each route its response, for the connections of one event loop. */
 final class Responder {
-    /** A JSON-RPC call that waited this long for a worker is refused: it pins a snapshot, and viem gives up at 1.1 s. */
+    /** A request that waited this long for a worker is refused: it pins a snapshot, and viem gives up at 1.1 s. */
     private static final long MAX_WORKER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final ThreadLocal<Queries> READERS_QUERIES =
+            ThreadLocal.withInitial(() -> new Queries(new Bodies()));
 
     private final Service service;
     private final Bodies bodies = new Bodies();
@@ -57,7 +60,7 @@ final class Responder {
 
     private void answer(Connection connection, Request request, Route.Gated route, Admitted admitted, ByteBuf out) {
         switch (route) {
-            case Route.Query query -> responses.answer(out, request, admitted.tip(), lookUp(query, admitted));
+            case Route.Query query -> lookUp(connection, request, query, admitted, out);
             case Route.Rpc _ -> call(connection, request, admitted, out);
             case Route.NextEvents(Subscription subscription) -> subscription.advance(out, admitted);
             case Route.Stream _ -> {
@@ -71,17 +74,35 @@ final class Responder {
         }
     }
 
-    /** Only history pages cost enough more to make than to copy for the cache to pay. */
-    private Answer lookUp(Route.Query query, Admitted admitted) {
-        if (!(query instanceof Route.History)) {
-            return queries.answer(query, admitted.snapshot());
+    private void lookUp(Connection connection, Request request, Route.Query query, Admitted admitted, ByteBuf out) {
+        Tip tip = admitted.tip();
+        Answer cached = isWorthCaching(query) ? cache.get(tip, query) : null;
+        if (cached != null) {
+            responses.answer(out, request, tip, cached);
+        } else if (service.disk.isCold() && !(query instanceof Route.TipHeader)) {
+            offloadPinned(service.readers, connection, request, admitted, out, () -> {
+                Answer answer = read(READERS_QUERIES.get(), query, admitted).copy();
+                return later -> send(later, request, tip, query, answer);
+            });
+        } else {
+            send(out, request, tip, query, read(queries, query, admitted));
         }
-        Answer answer = cache.get(admitted.tip(), query);
-        if (answer == null) {
-            answer = queries.answer(query, admitted.snapshot());
-            cache.offer(query, answer);
+    }
+
+    private Answer read(Queries with, Route.Query query, Admitted admitted) {
+        return service.disk.watch(() -> with.answer(query, admitted.snapshot()));
+    }
+
+    private void send(ByteBuf out, Request request, Tip tip, Route.Query query, Answer answer) {
+        if (isWorthCaching(query)) {
+            cache.offer(tip, query, answer);
         }
-        return answer;
+        responses.answer(out, request, tip, answer);
+    }
+
+    /** Only history pages cost enough more to make than to copy. */
+    private static boolean isWorthCaching(Route.Query query) {
+        return query instanceof Route.History;
     }
 
     /** Frees the cache. Nothing may be answered afterwards. */
@@ -113,25 +134,36 @@ final class Responder {
     }
 
     private void scrape(Connection connection, Request request, ByteBuf out) {
-        offload(connection, request, out, () -> {
+        offload(service.workers, connection, request, out, () -> {
             byte[] text = service.metrics.scrape();
             return later -> responses.metrics(later, request, text);
         });
     }
 
     private void call(Connection connection, Request request, Admitted admitted, ByteBuf out) {
+        offloadPinned(service.workers, connection, request, admitted, out, () -> {
+            RpcHandler.Reply reply = service.rpc.answer(request.body().array(), admitted);
+            return later -> responses.rpcReply(later, request, admitted.tip(), reply);
+        });
+    }
+
+    /** Like {@link #offload}, with a pin of the snapshot for as long as the work lasts. */
+    private void offloadPinned(
+            Workers workers,
+            Connection connection,
+            Request request,
+            Admitted admitted,
+            ByteBuf out,
+            Supplier<Consumer<ByteBuf>> work) {
         if (!admitted.snapshot().tryRetain()) {
             throw new IllegalStateException("the gate admitted " + admitted.tip() + " without a pin");
         }
-        Tip tip = admitted.tip();
         long offeredNanos = System.nanoTime();
-        boolean taken = offload(connection, request, out, () -> {
+        boolean taken = offload(workers, connection, request, out, () -> {
             try (admitted) {
-                if (System.nanoTime() - offeredNanos > MAX_WORKER_WAIT_NANOS) {
-                    return later -> refuse(connection, request, Refusals.OVERLOADED, later);
-                }
-                RpcHandler.Reply reply = service.rpc.answer(request.body().array(), admitted);
-                return later -> responses.rpcReply(later, request, tip, reply);
+                return System.nanoTime() - offeredNanos > MAX_WORKER_WAIT_NANOS
+                        ? later -> refuse(connection, request, Refusals.OVERLOADED, later)
+                        : work.get();
             }
         });
         if (!taken) {
@@ -140,8 +172,9 @@ final class Responder {
     }
 
     /** Runs {@code work} on a worker, and what it returns on the event loop; or refuses now, and returns false. */
-    private boolean offload(Connection connection, Request request, ByteBuf out, Supplier<Consumer<ByteBuf>> work) {
-        boolean taken = service.workers.offer(request.body().length(), () -> {
+    private boolean offload(
+            Workers workers, Connection connection, Request request, ByteBuf out, Supplier<Consumer<ByteBuf>> work) {
+        boolean taken = workers.offer(request.body().length(), () -> {
             Consumer<ByteBuf> response;
             try {
                 response = work.get();

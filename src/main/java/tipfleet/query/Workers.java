@@ -1,13 +1,14 @@
 package tipfleet.query;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** The threads for work that may be too long for an event loop: JSON-RPC calls and metric scrapes. */
+/** Threads for work that may be too long for an event loop, with a bounded backlog. */
 final class Workers {
+    /** Each may hold the largest answer. */
     private static final int THREADS = 4;
 
     /** Room for 1,000 small jobs, or 60 with the largest default body. */
@@ -16,10 +17,10 @@ final class Workers {
     private static final int JOB_BYTES = 16 << 10;
 
     private final Semaphore room = new Semaphore(BACKLOG_BYTES);
-    private final ThreadPoolExecutor pool = new ThreadPoolExecutor(
-            THREADS, THREADS, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("rpc", true));
+    private final ThreadPoolExecutor pool;
 
-    Workers() {
+    Workers(ThreadFactory factory) {
+        pool = new ThreadPoolExecutor(THREADS, THREADS, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
         // Idle threads end by themselves, so there is nothing to shut down, and no job is ever dropped with its pin.
         pool.allowCoreThreadTimeOut(true);
     }

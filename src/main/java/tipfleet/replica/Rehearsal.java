@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +27,11 @@ import tipfleet.store.BlockStore;
 final class Rehearsal implements AutoCloseable {
     /** Its answers are made up, so it listens on a loopback address that no client of a replica would be given. */
     private static final String HOST = "127.119.97.114";
+
+    /** Its threads can wait long for a busy core, which is no reason to refuse or drop its clients. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private static final QueryLimits LIMITS = new QueryLimits(100, 1024, 1 << 20, PATIENCE, PATIENCE, PATIENCE);
 
     private static final int CLIENTS = 8;
     private static final int QUERIES = 2000;
@@ -55,8 +61,8 @@ final class Rehearsal implements AutoCloseable {
         gate = new Gate(store, this::confirm);
         loop = Transport.eventLoops("warm-up", 1);
         parts.add(() -> Transport.stop(loop));
-        QueryServer server = parts.add(QueryServer.start(
-                new Endpoint(HOST, 0), QueryLimits.DEFAULT, gate, new JsonRpc(), new PrometheusRegistry(), loop));
+        QueryServer server = parts.add(
+                QueryServer.start(new Endpoint(HOST, 0), LIMITS, gate, new JsonRpc(), new PrometheusRegistry(), loop));
         address = new InetSocketAddress(HOST, server.port());
         while (clients.size() < CLIENTS) {
             clients.add(parts.add(new PracticeClient(address)));

@@ -21,6 +21,7 @@ final class ListSnapshot implements Snapshot {
     final AtomicInteger pins = new AtomicInteger();
     volatile RuntimeException failure;
     volatile Duration readTime = Duration.ZERO;
+    volatile Runnable duringRead = () -> {};
 
     private final List<Block> chain;
 
@@ -112,6 +113,7 @@ final class ListSnapshot implements Snapshot {
         if (failure != null) {
             throw failure;
         }
+        duringRead.run();
         LockSupport.parkNanos(readTime.toNanos());
         return chain.reversed().stream();
     }

@@ -55,7 +55,7 @@ class RenderingPropertiesTest {
 
             Answer cached = cache.get(tip, query);
             if (cached == null) {
-                cache.offer(query, new Answer(Status.OK, ByteBuffer.wrap(expected)));
+                cache.offer(tip, query, new Answer(Status.OK, ByteBuffer.wrap(expected)));
             } else {
                 assertThat(cached.body()).isEqualTo(ByteBuffer.wrap(expected));
                 hits++;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.awaitility.core.ConditionFactory;
 import tipfleet.chain.Endpoint;
 import tipfleet.net.Transport;
@@ -27,6 +28,12 @@ final class TestServer implements AutoCloseable {
     final ListSnapshot snapshot = gate.moveTo(A7, A8, A9);
     final QueryServer server;
 
+    /** Makes every query seem to have read from the disk. */
+    volatile boolean fromDisk;
+
+    private final AtomicLong diskReads = new AtomicLong();
+    final DiskWatch disk = new DiskWatch(() -> diskReads.addAndGet(fromDisk ? 1 : 0));
+
     private final EventLoopGroup loops = Transport.eventLoops("test-query", 1);
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final List<Wire> wires = new ArrayList<>();
@@ -36,7 +43,7 @@ final class TestServer implements AutoCloseable {
     }
 
     TestServer(QueryLimits limits, RpcHandler rpc) {
-        server = QueryServer.start(new Endpoint("127.0.0.1", 0), limits, gate, rpc, registry, loops);
+        server = new QueryServer(new Endpoint("127.0.0.1", 0), new Service(limits, gate, rpc, registry, disk), loops);
     }
 
     static QueryLimits limits(int connections, long bufferedBytes, Duration timeouts) {
