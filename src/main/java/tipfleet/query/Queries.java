@@ -61,7 +61,7 @@ final class Queries {
                 after == null ? snapshot.header().height() : after.block().height();
         int beforeIndex = after == null ? Integer.MAX_VALUE : after.index();
         Page page = new Page(query.limit());
-        snapshot.history(query.address(), beforeHeight, beforeIndex, page::offer);
+        snapshot.history(query.address(), beforeHeight, beforeIndex, query.limit() + 1, page::offer);
         return ok(bodies.page(snapshot.header(), page));
     }
 

@@ -32,7 +32,7 @@ final class PracticeLedger {
     static final long FINAL_HEIGHT = 8;
 
     /** Merges every third block, and maps half of them. */
-    static final StoreSettings STORE = new StoreSettings(1 << 20, 80_000, 2 * BLOCKS, BLOCKS / 2, 0);
+    static final StoreSettings STORE = new StoreSettings(1 << 20, 80_000, Integer.MAX_VALUE, 2 * BLOCKS, BLOCKS / 2, 0);
 
     private final SplittableRandom random = new SplittableRandom(0);
     private final List<Address> addresses =

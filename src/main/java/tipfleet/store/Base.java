@@ -1,12 +1,11 @@
 package tipfleet.store;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +55,10 @@ final class Base implements AutoCloseable {
     private volatile boolean closed;
     private boolean writeFailed;
     private Progress progress;
+    private final Resources mergeNatives = new Resources();
+    private @Nullable Merge merge;
+
+    private record Merge(Batch batch, BatchTable table) {}
 
     private Base(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage, Resources natives)
             throws RocksDBException {
@@ -102,27 +105,44 @@ final class Base implements AutoCloseable {
         return view;
     }
 
-    /** Adds the batch in one atomic, durable step. Throws {@link DamagedDataException} if a block file is at fault. */
-    void merge(Batch batch) throws IOException {
+    boolean isMerging() {
+        return merge != null;
+    }
+
+    /** Like {@link #continueMerge}, it throws {@link DamagedDataException} if a block file is at fault. */
+    void beginMerge(Batch batch) throws IOException {
         // After a failure the name may still be linked to a table of the base, which must not be overwritten.
         Files.deleteIfExists(batchFile);
-        try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
+        try {
             awaitCompactions();
-            BatchTable.write(batch, files, batchOptions, batchFile);
-            // The writer drops its file from the page cache, and queries would have to wait for the disk.
-            try (InputStream in = Files.newInputStream(batchFile)) {
-                in.transferTo(OutputStream.nullOutputStream());
-            }
-            db.ingestExternalFile(List.of(batchFile.toString()), ingestion.setMoveFiles(true));
-            progress = batch.progress();
+            TableFile file = new TableFile(batchFile, batchOptions, mergeNatives);
+            merge = new Merge(batch, new BatchTable(batch, files, file));
         } catch (RocksDBException e) {
-            writeFailed = true;
-            if (isCorruption(e)) {
-                markDamaged(e);
-            }
-            throw new IOException("cannot write the base: " + e.getMessage(), e);
+            throw writeFailed(e);
         } finally {
-            Files.deleteIfExists(batchFile);
+            if (merge == null) {
+                endMerge();
+            }
+        }
+    }
+
+    /**
+     * Writes the entries of up to that many names. After the last, it adds the batch in one atomic, durable step, and
+     * returns it. A failure ends the merge.
+     */
+    @Nullable
+    Batch continueMerge(long names) throws IOException {
+        Merge underWay = Objects.requireNonNull(merge);
+        boolean goesOn = false;
+        try {
+            goesOn = !underWay.table().write(names);
+            return goesOn ? null : ingest(underWay.batch());
+        } catch (RocksDBException e) {
+            throw writeFailed(e);
+        } finally {
+            if (!goesOn) {
+                endMerge();
+            }
         }
     }
 
@@ -184,10 +204,35 @@ final class Base implements AutoCloseable {
         try {
             views.forEach(BaseView::freeNatives);
             views.clear();
+            mergeNatives.close();
             natives.close();
         } finally {
             inUse.unlockWrite(stamp);
         }
+    }
+
+    private Batch ingest(Batch batch) throws RocksDBException {
+        try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
+            // The writer drops its file from the page cache, and queries would have to wait for the disk.
+            ReadAhead.start(batchFile, 0, batchFile.toFile().length());
+            db.ingestExternalFile(List.of(batchFile.toString()), ingestion.setMoveFiles(true));
+        }
+        progress = batch.progress();
+        return batch;
+    }
+
+    private void endMerge() throws IOException {
+        merge = null;
+        mergeNatives.close();
+        Files.deleteIfExists(batchFile);
+    }
+
+    private IOException writeFailed(RocksDBException cause) {
+        writeFailed = true;
+        if (isCorruption(cause)) {
+            markDamaged(cause);
+        }
+        return new IOException("cannot write the base: " + cause.getMessage(), cause);
     }
 
     private void awaitCompactions() throws RocksDBException, IOException {

@@ -12,7 +12,7 @@ import tipfleet.ledger.Hash;
  * a address                    balance and nonce
  * b block hash                 settled record
  * c height                     settled record, on the final chain
- * h address ~height suffix     a history run, as in the block file
+ * h address ~height ~position  a {@link HistoryEntry}
  * s sequence                   settled record
  * t transaction hash           height and position; a newer one overwrites
  * z                            format version, count of entries, settled record of the top block
@@ -42,10 +42,10 @@ final class BaseKeys {
         return start('c', Long.BYTES).putLong(height).array();
     }
 
-    static byte[] history(Key address, long height, int suffix) {
+    static byte[] history(Key address, long height, int position) {
         return address.write(start(HISTORY, HISTORY_BYTES - 1))
                 .putLong(~height)
-                .putInt(suffix)
+                .putInt(~position)
                 .array();
     }
 

@@ -21,7 +21,7 @@ final class BaseOptions {
 
     /**
      * Each sorted run costs every read a filter probe, and each rewrite costs CPU. Merging six or more runs of similar
-     * size keeps about 5 runs for 2 rewrites at 1,000 blocks. Only past 20 runs are unlike ones merged; that setting has
+     * size keeps about 5 runs for one rewrite at 1,000 blocks. Only past 20 runs are unlike ones merged; that setting has
      * no Java setter, hence the text.
      */
     private static final String UNIVERSAL_COMPACTION =
@@ -54,6 +54,11 @@ final class BaseOptions {
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setNumLevels(MOST_SORTED_RUNS)
                 .setLevel0FileNumCompactionTrigger(8)
+                // By default everything is rewritten every 30 days, on all replicas at once. There is nothing to drop.
+                .setTtl(0)
+                .setPeriodicCompactionSeconds(0)
+                // By default the query that lets go of a compacted table is the one that waits for its deletion.
+                .setAvoidUnnecessaryBlockingIO(true)
                 .setTargetFileSizeBase(256 * MIB)
                 // RocksDB gives a quarter of the jobs to flushes.
                 .setMaxBackgroundJobs(RocksLibrary.COMPACTION_THREADS + 1)

@@ -9,7 +9,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import tipfleet.blockfile.BlockFile;
-import tipfleet.blockfile.HistoryRun;
 import tipfleet.blockfile.Key;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
@@ -32,13 +31,6 @@ final class BaseView implements AutoCloseable {
         this.progress = progress;
         this.snapshot = base.db.getSnapshot();
         this.options = new ReadOptions().setSnapshot(snapshot).setPrefixSameAsStart(true);
-    }
-
-    /** Receives a history's runs, newest first. */
-    @FunctionalInterface
-    interface RunVisitor {
-        /** Returns whether it wants more. */
-        boolean visit(long height, int keySuffix, ByteBuffer value);
     }
 
     Progress progress() {
@@ -98,31 +90,36 @@ final class BaseView implements AutoCloseable {
         return value == null ? null : ByteBuffer.wrap(value);
     }
 
-    /** Visits the runs that hold an account's transactions before that position in the block at that height. */
-    void history(Key address, long height, int beforePosition, RunVisitor visitor) {
+    /** Visits the places of an account's transactions before that position in the block at that height. */
+    void history(Key address, long beforeHeight, int beforePosition, HistoryEntry.Visitor visitor) {
+        HistoryEntry.Visitor earlier = (height, position) -> height > beforeHeight
+                || (height == beforeHeight && position >= beforePosition)
+                || visitor.visit(height, position);
         long stamp = base.enter();
         RocksIterator iterator = idleIterators.poll();
         if (iterator == null) {
             iterator = base.db.newIterator(options);
         }
         try {
-            byte[] key = BaseKeys.history(address, height, HistoryRun.suffixBefore(beforePosition));
-            byte[] value = new byte[HistoryRun.LONGEST_VALUE_BYTES];
-            ByteBuffer fields = ByteBuffer.wrap(key);
+            byte[] key = BaseKeys.history(address, beforeHeight, beforePosition - 1);
+            byte[] value = new byte[HistoryEntry.LONGEST_VALUE_BYTES];
             for (iterator.seek(key); iterator.isValid(); iterator.next()) {
                 iterator.key(key);
-                long runHeight = ~fields.getLong(BaseKeys.PREFIX_BYTES);
-                int suffix = fields.getInt(BaseKeys.PREFIX_BYTES + Long.BYTES);
-                if (!visitor.visit(runHeight, suffix, ByteBuffer.wrap(value, 0, iterator.value(value)))) {
+                ByteBuffer keyEnd = ByteBuffer.wrap(key).position(BaseKeys.PREFIX_BYTES);
+                if (!HistoryEntry.visit(keyEnd, ByteBuffer.wrap(value, 0, iterator.value(value)), earlier)) {
                     return;
                 }
             }
             // An iterator that meets a damaged block just stops, which would read as the end of the history.
             iterator.status();
         } catch (RocksDBException e) {
+            // One that was made while a table could not be opened, for want of descriptors, would fail for ever.
+            iterator.close();
             throw base.failed(e);
         } finally {
-            idleIterators.add(iterator);
+            if (iterator.isOwningHandle()) {
+                idleIterators.add(iterator);
+            }
             base.leave(stamp);
         }
     }

@@ -7,7 +7,7 @@ import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
 
 /**
- * The settled entries that are not in the base yet. They are merged together, which saves RocksDB one rewrite of
+ * The settled entries that are not in the base yet. They are merged many at a time, which saves RocksDB two rewrites of
  * everything and spares each read a sorted run for each block. Until then they are searched like unsettled blocks.
  *
  * @param finalBlocks the blocks of those entries that are not abandoned, oldest first
@@ -29,6 +29,26 @@ record Batch(List<Settled> entries, List<IndexedBlock> finalBlocks, Progress pro
 
     boolean isFull(long batchBytes) {
         return entries.size() >= MOST_ENTRIES || bytes() >= batchBytes;
+    }
+
+    /** Nothing may be added to it until a merge has finished. */
+    boolean isOverfull(long batchBytes) {
+        return entries.size() >= 2 * MOST_ENTRIES || bytes() >= 2 * batchBytes;
+    }
+
+    /** What is left of it once the base has come that far. */
+    Batch above(Progress base) {
+        if (progress.count() <= base.count()) {
+            return over(base);
+        }
+        return new Batch(
+                entries.stream()
+                        .filter(entry -> entry.sequence() >= base.count())
+                        .toList(),
+                finalBlocks.stream()
+                        .filter(block -> !base.reaches(block.info().height()))
+                        .toList(),
+                progress);
     }
 
     long bytes() {

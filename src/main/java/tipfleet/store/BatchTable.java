@@ -1,103 +1,116 @@
 package tipfleet.store;
 
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 import tipfleet.blockfile.BlockIndex;
+import tipfleet.blockfile.HistoryRun;
 import tipfleet.chain.Settled;
+import tipfleet.ledger.Address;
 
-/** Writes a batch as one RocksDB table. Block files' tables are already sorted, so this only merges and copies. */
+/**
+ * Writes a batch as one RocksDB table, a part at a time. Block files' tables are already sorted, so this only merges and
+ * copies. It throws {@link DamagedDataException} if a block file is at fault.
+ */
 final class BatchTable {
-    private final DirectEntry scratch = DirectEntry.allocate();
-    private final ByteBuffer key = scratch.key();
-    private final ByteBuffer value = scratch.value();
-    private final Batch batch;
-    private final BlockFiles files;
-    private final SstFileWriter out;
+    private final TableFile out;
+    private final TableMerge accounts;
+    private final TableMerge history;
+    private final TableMerge transactions;
 
     /** The few entries that are not from tables. Each is written when the key order reaches it. */
-    private final TreeMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
+    private final Queue<Map.Entry<byte[], byte[]>> records;
 
-    private BatchTable(Batch batch, BlockFiles files, SstFileWriter out) {
-        this.batch = batch;
-        this.files = files;
+    private final HistoryEntry historyEntry = new HistoryEntry();
+    private final ByteBuffer address = ByteBuffer.allocate(Address.BYTES);
+    private final ByteBuffer run = ByteBuffer.allocate(HistoryRun.LONGEST_VALUE_BYTES);
+
+    BatchTable(Batch batch, BlockFiles files, TableFile out) {
         this.out = out;
+        accounts = new TableMerge(batch.finalBlocks(), BlockIndex::accounts, files);
+        history = new TableMerge(batch.finalBlocks(), BlockIndex::history, files);
+        transactions = new TableMerge(batch.finalBlocks(), BlockIndex::transactions, files);
+        Map<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
         for (Settled entry : batch.entries()) {
             byte[] record = SettledRecord.encode(entry);
-            records.put(BaseKeys.block(entry.block().hash()), record);
-            records.put(BaseKeys.sequence(entry.sequence()), record);
+            sorted.put(BaseKeys.block(entry.block().hash()), record);
+            sorted.put(BaseKeys.sequence(entry.sequence()), record);
             if (!entry.abandoned()) {
-                records.put(BaseKeys.height(entry.block().height()), record);
+                sorted.put(BaseKeys.height(entry.block().height()), record);
             }
         }
-        records.put(BaseKeys.progress(), batch.progress().encode());
+        sorted.put(BaseKeys.progress(), batch.progress().encode());
+        records = new ArrayDeque<>(sorted.entrySet());
     }
 
-    /** Throws {@link DamagedDataException} if a block file is at fault. */
-    static void write(Batch batch, BlockFiles files, Options options, Path file) throws RocksDBException {
-        try (EnvOptions environment = new EnvOptions();
-                SstFileWriter out =
-                        new SstFileWriter(environment.setBytesPerSync(BaseOptions.BYTES_PER_SYNC), options)) {
-            out.open(file.toString());
-            BatchTable table = new BatchTable(batch, files, out);
-            table.writeAccounts();
-            table.writeRecordsBelow(BaseKeys.HISTORY);
-            table.writeHistory();
-            table.writeRecordsBelow(BaseKeys.TRANSACTION);
-            table.writeTransactions();
-            table.writeRecordsBelow(Byte.MAX_VALUE);
-            out.finish();
+    /** Writes the entries of up to that many names, and returns whether the table is now complete. */
+    boolean write(long names) throws RocksDBException {
+        for (long left = names; left > 0; left--) {
+            if (accounts.hasEntry()) {
+                writeAccount();
+            } else if (history.hasEntry()) {
+                writeRecordsBelow(BaseKeys.HISTORY);
+                writeHistory();
+            } else if (transactions.hasEntry()) {
+                writeRecordsBelow(BaseKeys.TRANSACTION);
+                writeTransaction();
+            } else {
+                writeRecordsBelow(Byte.MAX_VALUE);
+                out.finish();
+                return true;
+            }
         }
+        return false;
     }
 
-    private void writeAccounts() throws RocksDBException {
-        for (var merge = new TableMerge(batch.finalBlocks(), BlockIndex::accounts, files);
-                merge.hasEntry();
-                merge.nextName()) {
-            merge.entry().copyName(key.put(BaseKeys.ACCOUNT));
-            merge.entry().copyValue(value);
-            emit();
-        }
+    private void writeAccount() throws RocksDBException {
+        accounts.entry().copyName(out.key.put(BaseKeys.ACCOUNT));
+        accounts.entry().copyValue(out.value);
+        out.put();
+        accounts.nextName();
     }
 
     private void writeHistory() throws RocksDBException {
-        for (var merge = new TableMerge(batch.finalBlocks(), BlockIndex::history, files);
-                merge.hasEntry();
-                merge.next()) {
-            merge.entry().copyName(key.put(BaseKeys.HISTORY));
-            key.putLong(~merge.height()).putInt(merge.entry().keySuffix());
-            merge.entry().copyValue(value);
-            emit();
-        }
+        history.entry().copyName(address.clear());
+        do {
+            history.entry().copyValue(run.clear());
+            for (run.flip(); run.hasRemaining(); ) {
+                addPlace(run.getInt());
+            }
+            addPlace(~history.entry().keySuffix());
+        } while (history.nextOfName());
+        putHistoryEntry();
     }
 
-    private void writeTransactions() throws RocksDBException {
-        for (var merge = new TableMerge(batch.finalBlocks(), BlockIndex::transactions, files);
-                merge.hasEntry();
-                merge.nextName()) {
-            merge.entry().copyName(key.put(BaseKeys.TRANSACTION));
-            merge.entry().copyValue(value.putLong(merge.height()));
-            emit();
+    private void addPlace(int position) throws RocksDBException {
+        if (historyEntry.isFull()) {
+            putHistoryEntry();
         }
+        historyEntry.add(history.height(), position);
+    }
+
+    private void putHistoryEntry() throws RocksDBException {
+        historyEntry.moveTo(out.key.put(BaseKeys.HISTORY).put(address.array()), out.value);
+        out.put();
+    }
+
+    private void writeTransaction() throws RocksDBException {
+        transactions.entry().copyName(out.key.put(BaseKeys.TRANSACTION));
+        transactions.entry().copyValue(out.value.putLong(transactions.height()));
+        out.put();
+        transactions.nextName();
     }
 
     private void writeRecordsBelow(byte kind) throws RocksDBException {
-        Map<byte[], byte[]> due = records.headMap(new byte[] {kind});
-        for (Map.Entry<byte[], byte[]> record : due.entrySet()) {
-            out.put(record.getKey(), record.getValue());
+        while (!records.isEmpty() && records.element().getKey()[0] < kind) {
+            Map.Entry<byte[], byte[]> record = records.remove();
+            out.key.put(record.getKey());
+            out.value.put(record.getValue());
+            out.put();
         }
-        due.clear();
-    }
-
-    private void emit() throws RocksDBException {
-        out.put(key.flip(), value.flip());
-        key.clear();
-        value.clear();
     }
 }

@@ -40,6 +40,10 @@ final class BlockFiles implements AutoCloseable {
         return new BlockFile(block, open.of(block));
     }
 
+    void readAhead(BlockInfo block, long position, long length) {
+        ReadAhead.start(folder.block(block.hash()), position, length);
+    }
+
     IndexedBlock index(BlockInfo block) throws IOException {
         BlockFile file = reader(block);
         return new IndexedBlock(file, file.loadIndex());

@@ -22,9 +22,10 @@ record Holdings(@Nullable Hash origin, @Nullable BaseView base, Batch batch, Map
         return new Holdings(hash, base, batch, unsettled);
     }
 
-    /** The batch starts again: it is in the new view, or else it will be replayed from the log. */
+    /** With no view the batch starts again, to be replayed from the log. */
     Holdings withBase(@Nullable BaseView view) {
-        return new Holdings(origin, view, Batch.over(view == null ? Progress.NONE : view.progress()), unsettled);
+        Batch left = view == null ? Batch.over(Progress.NONE) : batch.above(view.progress());
+        return new Holdings(origin, view, left, unsettled);
     }
 
     Holdings withSettled(Settled entry, @Nullable IndexedBlock block) {

@@ -7,7 +7,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.blockfile.BlockFile;
 import tipfleet.blockfile.Fields;
-import tipfleet.blockfile.HistoryRun;
 import tipfleet.blockfile.Key;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Account;
@@ -128,35 +127,28 @@ final class Layers {
         return state == null ? Account.unknown(address) : Fields.getState(state, address);
     }
 
-    void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
-        if (beforeHeight < 0) {
-            return;
+    void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        if (beforeHeight >= 0 && limit > 0) {
+            HistoryPage page = new HistoryPage(limit);
+            fill(page, Key.of(address), beforeHeight, position(beforeHeight, beforeIndex));
+            page.read(files, wantsMore);
         }
-        Key key = Key.of(address);
-        int boundary = position(beforeHeight, beforeIndex);
+    }
+
+    private void fill(HistoryPage page, Key address, long beforeHeight, int beforePosition) {
         for (int i = firstAtOrBelow(beforeHeight); i < newestFirst.length; i++) {
             BlockFile file = newestFirst[i].file();
-            int before = file.info().height() == beforeHeight ? boundary : END;
+            int before = file.info().height() == beforeHeight ? beforePosition : END;
             try {
-                if (!newestFirst[i].index().visitHistory(key, before, reader(file, wantsMore))) {
+                if (!newestFirst[i].index().visitHistory(address, before, position -> page.add(file, position))) {
                     return;
                 }
             } catch (IOException e) {
                 throw files.failed(file.info(), e);
             }
         }
-        base.history(key, beforeHeight, boundary, (height, suffix, run) -> {
-            BlockFile file = existing(height);
-            try {
-                return HistoryRun.visit(suffix, run, height == beforeHeight ? boundary : END, reader(file, wantsMore));
-            } catch (IOException e) {
-                throw files.failed(file.info(), e);
-            }
-        });
-    }
-
-    private static HistoryRun.Visitor reader(BlockFile file, Predicate<StoredTransaction> wantsMore) {
-        return position -> wantsMore.test(file.transaction(position, StoredTransaction::new));
+        base.history(address, beforeHeight, beforePosition, (height, position) -> page.add(existing(height), position));
     }
 
     /** Indexes name transactions by their position in the file, which rises with their index in the block. */

@@ -24,6 +24,7 @@ final class OpenFiles implements AutoCloseable {
 
     private final Queue<Map.Entry<Hash, OpenFile>> byAge = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queued = new AtomicInteger();
+    private volatile boolean closed;
 
     OpenFiles(Opener opener, int limit) {
         this.opener = opener;
@@ -59,6 +60,7 @@ final class OpenFiles implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        closed = true;
         for (Hash block : files.keySet()) {
             forget(block);
         }
@@ -74,6 +76,10 @@ final class OpenFiles implements AutoCloseable {
             file = files.computeIfAbsent(block, this::open);
         } catch (UncheckedIOException e) {
             throw e.getCause();
+        }
+        if (closed) {
+            drop(block, file);
+            throw new ClosedChannelException();
         }
         Map.Entry<Hash, OpenFile> oldest = queued.get() > limit ? byAge.poll() : null;
         if (oldest != null) {

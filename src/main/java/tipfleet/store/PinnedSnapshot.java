@@ -69,8 +69,9 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     @Override
-    public void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
-        layers().history(address, beforeHeight, beforeIndex, wantsMore);
+    public void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        layers().history(address, beforeHeight, beforeIndex, limit, wantsMore);
     }
 
     @Override

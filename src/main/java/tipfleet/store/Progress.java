@@ -15,7 +15,7 @@ record Progress(long count, @Nullable Settled top) {
     static final Progress NONE = new Progress(0, null);
 
     /** The version of the base's keys and values. A base of another version is rebuilt. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private static final int FIXED_BYTES = Integer.BYTES + Long.BYTES;
 

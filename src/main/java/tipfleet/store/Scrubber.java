@@ -2,7 +2,9 @@ package tipfleet.store;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
@@ -13,6 +15,7 @@ import tipfleet.chain.Settled;
  */
 final class Scrubber {
     private static final int SIZES_PER_STEP = 1000;
+    private static final long PRELOADED_BYTES = 1_000_000_000;
 
     private final Shelf shelf;
     private final Settler settler;
@@ -20,6 +23,7 @@ final class Scrubber {
     private final Deque<BlockInfo> unsettledLeft = new ArrayDeque<>();
     private long settledLeft;
     private long sizesLeft;
+    private boolean started;
 
     Scrubber(Shelf shelf, Settler settler, BlockFiles files) {
         this.shelf = shelf;
@@ -30,6 +34,10 @@ final class Scrubber {
 
     /** Checks some sizes and then one whole file, and returns that file's size. */
     synchronized long step() throws IOException {
+        if (!started) {
+            started = true;
+            preload();
+        }
         for (int i = 0; i < SIZES_PER_STEP && sizesLeft > 0; i++) {
             Settled entry = settler.read(--sizesLeft);
             if (entry != null) {
@@ -42,6 +50,20 @@ final class Scrubber {
         }
         files.verify(block);
         return block.sizeBytes();
+    }
+
+    /** After a reboot, most queries would wait for the newest blocks a page at a time. Whole files come much faster. */
+    private void preload() {
+        Holdings holdings = shelf.holdings();
+        List<BlockInfo> newestFirst = new ArrayList<>(holdings.unsettledBlocks().reversed());
+        holdings.batch().finalBlocks().reversed().forEach(block -> newestFirst.add(block.info()));
+        long bytes = 0;
+        for (BlockInfo block : newestFirst) {
+            bytes += block.sizeBytes();
+            if (bytes <= PRELOADED_BYTES) {
+                files.readAhead(block, 0, block.sizeBytes());
+            }
+        }
     }
 
     private @Nullable BlockInfo next() throws IOException {

@@ -21,7 +21,7 @@ import tipfleet.node.Folders;
 final class Settler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
 
-    /** Room for RocksDB's manifest and options files. A table is under half the size of its blocks, as a rule. */
+    /** Room for RocksDB's manifest and options files. A table is under a third of the size of its blocks, as a rule. */
     private static final long SPARE_BYTES = 1 << 20;
 
     private final StoreFolder folder;
@@ -70,7 +70,8 @@ final class Settler implements AutoCloseable {
         if (logged != null && !logged.equals(entry)) {
             throw new IllegalArgumentException("entry " + entry + " contradicts the stored " + logged);
         }
-        mergeIfFull(base);
+        makeRoom(base);
+        mergeSome(base);
         if (logged == null) {
             if (!entry.abandoned()
                     && !entry.block().equals(shelf.info(entry.block().hash()))) {
@@ -101,7 +102,8 @@ final class Settler implements AutoCloseable {
             return true;
         }
         try {
-            mergeIfFull(base);
+            // Only as much as it must: after a restart, the replica does not serve until the replay is over.
+            makeRoom(base);
             apply(next);
             return true;
         } catch (DamagedDataException e) {
@@ -148,14 +150,30 @@ final class Settler implements AutoCloseable {
         closeBase();
     }
 
-    private void mergeIfFull(Base into) throws IOException {
-        Batch batch = shelf.holdings().batch();
-        if (batch.isFull(settings.batchBytes())) {
+    private void makeRoom(Base into) throws IOException {
+        while (shelf.holdings().batch().isOverfull(settings.batchBytes())) {
+            mergeSome(into);
+        }
+    }
+
+    /**
+     * A merge goes a step further with each entry. In one piece it would keep settling waiting for a minute on a busy
+     * core, and the blocks that piled up would stop the imports.
+     */
+    private void mergeSome(Base into) throws IOException {
+        if (!into.isMerging()) {
+            Batch batch = shelf.holdings().batch();
+            if (!batch.isFull(settings.batchBytes())) {
+                return;
+            }
             batch.finalBlocks().forEach(block -> requireUndamaged(block.info()));
-            folder.requireRoom(batch.bytes() / 2 + SPARE_BYTES);
-            into.merge(batch);
+            folder.requireRoom(batch.bytes() / 3 + SPARE_BYTES);
+            into.beginMerge(batch);
+        }
+        Batch merged = into.continueMerge(settings.namesPerStep());
+        if (merged != null) {
             shelf.advance(
-                    into.view(), batch.entries().stream().map(Settled::block).toList());
+                    into.view(), merged.entries().stream().map(Settled::block).toList());
         }
     }
 

@@ -54,17 +54,16 @@ public interface Snapshot extends AutoCloseable {
     Account account(Address address, long height);
 
     /**
-     * Visits the transactions sent or received strictly before that place, newest first and each once, for as long as
-     * {@code wantsMore} says so. The store reads no further than that.
+     * Visits up to {@code limit} transactions sent or received strictly before that place, newest first and each once,
+     * for as long as {@code wantsMore} says so.
      */
-    void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore);
+    void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore);
 
-    /** The first {@code limit} of those, as a list. */
+    /** The same, as a list. */
     default List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {
         List<StoredTransaction> page = new ArrayList<>();
-        if (limit > 0) {
-            history(address, beforeHeight, beforeIndex, found -> page.add(found) && page.size() < limit);
-        }
+        history(address, beforeHeight, beforeIndex, limit, page::add);
         return page;
     }
 

@@ -1,16 +1,20 @@
 package tipfleet.store;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Function;
 import tipfleet.blockfile.BlockIndex;
 import tipfleet.blockfile.Table;
+import tipfleet.ledger.Hash;
 
 /** Reads the same table of several blocks as one: in order of name, and for each name from the newest block down. */
 final class TableMerge {
     private final PriorityQueue<Source> sources = new PriorityQueue<>();
     private final BlockFiles files;
+    private final byte[] lastName = new byte[Hash.BYTES];
 
     TableMerge(List<IndexedBlock> blocks, Function<BlockIndex, Table> table, BlockFiles files) {
         this.files = files;
@@ -32,22 +36,26 @@ final class TableMerge {
         return sources.element().height;
     }
 
-    void next() {
-        advance(sources.remove());
+    /** Moves on by one entry, and returns whether that has the same name. */
+    boolean nextOfName() {
+        Source source = sources.remove();
+        source.name.get(0, lastName);
+        advance(source);
+        return hasEntry() && Arrays.equals(sources.element().name.array(), lastName);
     }
 
     /** Moves on, past any older blocks' entries for the same name. */
     void nextName() {
-        Source newest = sources.remove();
-        while (hasEntry() && entry().compareName(newest.cursor) == 0) {
-            next();
+        for (boolean same = true; same; ) {
+            same = nextOfName();
         }
-        advance(newest);
     }
 
     private void advance(Source source) {
         try {
             if (source.cursor.next()) {
+                source.cursor.copyName(source.name.clear());
+                source.head = source.name.getLong(0);
                 sources.add(source);
             }
         } catch (IOException e) {
@@ -59,6 +67,10 @@ final class TableMerge {
         final IndexedBlock block;
         final Table.Cursor cursor;
         final long height;
+        final ByteBuffer name = ByteBuffer.allocate(Hash.BYTES);
+
+        /** The start of the name, which decides nearly every comparison. */
+        long head;
 
         Source(IndexedBlock block, Table.Cursor cursor) {
             this.block = block;
@@ -68,7 +80,7 @@ final class TableMerge {
 
         @Override
         public int compareTo(Source other) {
-            int order = cursor.compareName(other.cursor);
+            int order = head == other.head ? cursor.compareName(other.cursor) : Long.compareUnsigned(head, other.head);
             return order != 0 ? order : Long.compare(other.height, height);
         }
     }

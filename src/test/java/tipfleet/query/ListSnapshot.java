@@ -86,12 +86,14 @@ final class ListSnapshot implements Snapshot {
     }
 
     @Override
-    public void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
+    public void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
         boolean _ = allTransactions()
                 .filter(item -> address.equals(item.transaction().from())
                         || address.equals(item.transaction().to()))
                 .filter(item -> item.block().height() < beforeHeight
                         || (item.block().height() == beforeHeight && item.index() < beforeIndex))
+                .limit(limit)
                 .allMatch(wantsMore);
     }
 

@@ -63,7 +63,8 @@ record MemorySnapshot(List<Block> chain) implements Snapshot {
     }
 
     @Override
-    public void history(Address address, long beforeHeight, int beforeIndex, Predicate<StoredTransaction> wantsMore) {
+    public void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
         throw new UnsupportedOperationException("JSON-RPC reads no history");
     }
 

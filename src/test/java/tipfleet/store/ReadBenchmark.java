@@ -64,6 +64,17 @@ final class ReadBenchmark {
                         .size());
     }
 
+    /** The elapsed time of first pages that are read once each, for distinct Zipf accounts. */
+    void coldPages() {
+        List<Address> accounts =
+                Stream.generate(() -> address(zipf)).distinct().limit(2000).toList();
+        long start = System.nanoTime();
+        int items = accounts.stream().mapToInt(this::firstPage).sum();
+        System.out.printf(
+                "%-30s %6.0f us elapsed, %5.1f items%n",
+                "history, cold", (System.nanoTime() - start) / 1e3 / accounts.size(), (double) items / accounts.size());
+    }
+
     private <K> void time(String name, Supplier<K> draw, ToIntFunction<K> read) {
         if (!wanted.matcher(name).find()) {
             return;

@@ -49,6 +49,9 @@ final class StoreBenchmark implements Callable<Integer> {
     @Option(names = "--rebuild", description = "First wipe the base, and time its rebuild from the block files.")
     private boolean rebuild;
 
+    @Option(names = "--cold", description = "Then empty the page cache of the store's files, and time history pages.")
+    private boolean cold;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new StoreBenchmark()).execute(args));
     }
@@ -81,7 +84,24 @@ final class StoreBenchmark implements Callable<Integer> {
             }
             System.out.println("after reading: " + ProcessUse.describe());
         }
+        if (cold) {
+            timeColdPages(ledger);
+        }
         return 0;
+    }
+
+    private void timeColdPages(LedgerSettings ledger) throws IOException, InterruptedException {
+        String evict = "sync; find \"$0\" -type f -exec dd if={} iflag=nocache count=0 status=none \\;";
+        new ProcessBuilder("sh", "-c", evict, directory.toString())
+                .inheritIO()
+                .start()
+                .waitFor();
+        try (BlockStore store = open()) {
+            BlockInfo tip = store.inventory().unsettled().getLast();
+            try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
+                new ReadBenchmark(snapshot, ledger, tip.height(), reads).coldPages();
+            }
+        }
     }
 
     private BlockStore open() throws IOException {

@@ -16,8 +16,8 @@ import tipfleet.ledger.Hash;
 public final class Stores {
     public static final Hash ORIGIN = new Hash(7, 7, 7, 7);
 
-    /** Batches are a few blocks, and files are opened and mapped again all the time. */
-    static final StoreSettings TINY = new StoreSettings(64 << 10, 30_000, 3, 4, 0);
+    /** Batches are a few blocks, merged in a few steps, and files are opened and mapped again all the time. */
+    static final StoreSettings TINY = new StoreSettings(64 << 10, 30_000, 150, 3, 4, 0);
 
     private Stores() {}
 
