@@ -14,6 +14,8 @@ import tipfleet.coordinator.CoordinatorNode;
 import tipfleet.net.Credentials;
 import tipfleet.net.Ports;
 import tipfleet.node.DataDirectory;
+import tipfleet.node.DurableFiles;
+import tipfleet.node.Folders;
 import tipfleet.node.SetupException;
 
 /** Starts and stops the processes of a fleet in one folder. It never restarts a node by itself. */
@@ -61,8 +63,7 @@ public final class LocalFleet implements AutoCloseable {
                     settings, isNew ? Credentials.generate() : Credentials.load(credentialsFolder), lock);
             fleet.requireFreePorts();
             if (isNew) {
-                fleet.found();
-                fleet.credentials.save(credentialsFolder);
+                fleet.found(credentialsFolder);
             }
             // Whoever waits for this file must not find the one with the last run's processes.
             Files.deleteIfExists(settings.directory().resolve(FleetFile.NAME));
@@ -147,11 +148,27 @@ public final class LocalFleet implements AutoCloseable {
         lock.close();
     }
 
-    /** The explicit step that makes a cluster. A node's own command never does, whatever its disk holds. */
-    private void found() {
+    /**
+     * The explicit step that makes a cluster. A node's own command never does, whatever its disk holds.
+     *
+     * <p>The credentials are a draft until it is complete. A draft is made only while no coordinator has data, and no
+     * node starts before it is renamed. So while there is one, the coordinators' folders hold nothing worth keeping.
+     */
+    private void found(Path credentialsFolder) throws IOException {
+        Path draft = credentialsFolder.resolveSibling(credentialsFolder.getFileName() + ".draft");
+        for (LocalNode node : nodes(Role.COORDINATOR)) {
+            if (Files.exists(draft)) {
+                Folders.delete(node.data());
+            } else if (Files.exists(node.data())) {
+                throw new SetupException("%s exists but %s does not: put the credentials back, or give another --dir"
+                        .formatted(node.data(), credentialsFolder));
+            }
+        }
+        credentials.save(draft);
         for (LocalNode node : nodes(Role.COORDINATOR)) {
             CoordinatorNode.format(node.data(), credentials.cluster(), node.id(), coordinators());
         }
+        DurableFiles.move(draft, credentialsFolder);
     }
 
     private void requireFreePorts() {
