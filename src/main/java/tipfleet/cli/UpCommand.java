@@ -89,8 +89,8 @@ final class UpCommand implements Callable<Integer> {
             Optional<Publisher> publisher = Optional.empty();
             if (settings.ledger() == UpSettings.Ledger.SYNTHETIC) {
                 FeedDestination feed = new FeedDestination(api, fleet.feed().url());
-                publisher = Optional.of(
-                        open.add(Publisher.start(synthetic, feed, settings.blockLimit(), new Publisher.Listener() {})));
+                publisher = Optional.of(open.add(
+                        Publisher.startUpTo(synthetic, feed, settings.blockLimit(), new Publisher.Listener() {})));
             }
             introduce(settings, fleet, balancer);
             AdminClient admin = new AdminClient(

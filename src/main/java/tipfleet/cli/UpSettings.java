@@ -66,7 +66,7 @@ record UpSettings(
         }
     }
 
-    /** A demo that is left running stops its ledger after about a gigabyte. A chosen block size has no such limit. */
+    /** A demo stops its ledger once its folder has about a gigabyte of blocks. A chosen block size has no such limit. */
     long blockLimit() {
         return blockBytes == DEMO.blockBytes ? DEMO_DISK_BYTES / (blockBytes * replicas) : Long.MAX_VALUE;
     }

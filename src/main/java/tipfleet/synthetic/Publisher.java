@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ledger.Block;
@@ -31,16 +32,20 @@ public final class Publisher implements AutoCloseable {
 
     private final LedgerSettings settings;
     private final Destination feed;
-    private final long blockLimit;
+
+    /** How many blocks to publish, given how many the fleet has. */
+    private final LongUnaryOperator blockLimit;
+
     private final Listener listener;
     private final KeptBlocks kept = new KeptBlocks();
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private final Thread thread = Thread.ofPlatform().name("publisher").daemon().unstarted(this::run);
     private volatile boolean paused;
     private long polledNanos = System.nanoTime();
+    private long blocksLeft;
     private boolean feedAway;
 
-    private Publisher(LedgerSettings settings, Destination feed, long blockLimit, Listener listener) {
+    private Publisher(LedgerSettings settings, Destination feed, LongUnaryOperator blockLimit, Listener listener) {
         this.settings = settings;
         this.feed = feed;
         this.blockLimit = blockLimit;
@@ -49,9 +54,12 @@ public final class Publisher implements AutoCloseable {
 
     /** Starts publishing up to {@code blockLimit} new blocks. */
     public static Publisher start(LedgerSettings settings, Destination feed, long blockLimit, Listener listener) {
-        var publisher = new Publisher(settings, feed, blockLimit, listener);
-        publisher.thread.start();
-        return publisher;
+        return new Publisher(settings, feed, _ -> blockLimit, listener).started();
+    }
+
+    /** Starts publishing until the ledger has that many blocks, counting those that the fleet has already. */
+    public static Publisher startUpTo(LedgerSettings settings, Destination feed, long totalBlocks, Listener listener) {
+        return new Publisher(settings, feed, published -> totalBlocks - published, listener).started();
     }
 
     /**
@@ -82,6 +90,11 @@ public final class Publisher implements AutoCloseable {
         finished.exceptionally(failure -> null).join();
     }
 
+    private Publisher started() {
+        thread.start();
+        return this;
+    }
+
     private void run() {
         try {
             publishAll(resume());
@@ -105,6 +118,7 @@ public final class Publisher implements AutoCloseable {
 
     private SyntheticLedger resumeAfter(Destination.Progress progress) throws InterruptedException {
         int published = progress.head().map(this::sequenceOf).orElse(-1) + 1;
+        blocksLeft = blockLimit.applyAsLong(published);
         if (published > 0) {
             LOG.info("Regenerating the {} blocks that the fleet already has", published);
         }
@@ -132,7 +146,7 @@ public final class Publisher implements AutoCloseable {
 
     private void publishAll(SyntheticLedger ledger) throws InterruptedException {
         long dueNanos = System.nanoTime();
-        for (long count = 0; count < blockLimit; count++) {
+        for (; blocksLeft > 0; blocksLeft--) {
             SyntheticBlock block = ledger.next();
             Block spelledOut = block.toBlock();
             // Time lost to an outage is not made up, or the fleet would get a flood just as it recovers.

@@ -58,6 +58,19 @@ class PublisherTest {
     }
 
     @Test
+    void aLimitOnTheWholeLedgerCountsTheBlocksOfEarlierRuns() throws Exception {
+        publish(SETTINGS, 4);
+
+        for (int run = 0; run < 2; run++) {
+            try (var publisher = Publisher.startUpTo(SETTINGS, feed, 10, NOBODY)) {
+                publisher.await();
+            }
+        }
+
+        assertThat(feed.registered()).isEqualTo(firstBlocks(10));
+    }
+
+    @Test
     void anotherLedgerIsNeverAddedToAFleet() throws Exception {
         publish(SETTINGS, 3);
 
