@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import tipfleet.chain.BlockInfo;
 import tipfleet.ledger.Account;
@@ -78,7 +79,12 @@ public final class BlockFile {
     }
 
     public BlockIndex loadIndex() throws IOException {
-        return BlockIndex.load(frames, layout());
+        return loadIndex(ByteBuffer::allocate);
+    }
+
+    /** Keeps the index in buffers from {@code memory}, which is given their sizes. */
+    public BlockIndex loadIndex(IntFunction<ByteBuffer> memory) throws IOException {
+        return BlockIndex.load(frames, layout(), memory);
     }
 
     public Bytes ethereum() throws IOException {

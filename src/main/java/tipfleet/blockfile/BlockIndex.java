@@ -2,11 +2,12 @@ package tipfleet.blockfile;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import tipfleet.ledger.Address;
 import tipfleet.ledger.Hash;
 
 /**
- * A block file's three sorted tables, ready for look-ups. It takes about 2% of the file's size on the heap.
+ * A block file's three sorted tables, ready for look-ups. It takes about 2% of the file's size in memory.
  *
  * @param accounts from address to state, for {@link Fields#getState}
  * @param history from address to {@link HistoryRun}s
@@ -15,11 +16,11 @@ import tipfleet.ledger.Hash;
 public record BlockIndex(Table accounts, Table history, Table transactions) {
     static final int HISTORY_KEY_BYTES = Address.BYTES + Integer.BYTES;
 
-    static BlockIndex load(Frames frames, Layout layout) throws IOException {
+    static BlockIndex load(Frames frames, Layout layout, IntFunction<ByteBuffer> memory) throws IOException {
         return new BlockIndex(
-                new Table(frames, layout.accounts(), Address.BYTES, Address.BYTES),
-                new Table(frames, layout.history(), Address.BYTES, HISTORY_KEY_BYTES),
-                new Table(frames, layout.transactions(), Hash.BYTES, Hash.BYTES));
+                new Table(frames, layout.accounts(), Address.BYTES, Address.BYTES, memory),
+                new Table(frames, layout.history(), Address.BYTES, HISTORY_KEY_BYTES, memory),
+                new Table(frames, layout.transactions(), Hash.BYTES, Hash.BYTES, memory));
     }
 
     /** Visits the account's transactions before that position, and returns whether the visitor wants more. */

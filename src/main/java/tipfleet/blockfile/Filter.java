@@ -10,39 +10,33 @@ final class Filter {
     private static final int KEYS_PER_WORD = 4;
     private static final int BITS_SET = 5;
 
-    private final long[] words;
+    private final ByteBuffer words;
 
-    private Filter(int wordCount) {
-        words = new long[wordCount];
+    /** Works on the buffer's remaining bytes, in place. */
+    Filter(ByteBuffer words) {
+        this.words = words.slice();
     }
 
     static Filter forKeys(int count) {
-        return new Filter(count / KEYS_PER_WORD + 1);
-    }
-
-    static Filter read(ByteBuffer in) {
-        Filter filter = new Filter(in.remaining() / Long.BYTES);
-        in.asLongBuffer().get(filter.words);
-        return filter;
+        return new Filter(ByteBuffer.allocate((count / KEYS_PER_WORD + 1) * Long.BYTES));
     }
 
     void write(ByteBuffer out) {
-        for (long word : words) {
-            out.putLong(word);
-        }
+        out.put(words.duplicate());
     }
 
     void add(long fingerprint) {
-        words[slot(fingerprint)] |= bits(fingerprint);
+        int word = wordPosition(fingerprint);
+        words.putLong(word, words.getLong(word) | bits(fingerprint));
     }
 
     boolean mayContain(long fingerprint) {
         long bits = bits(fingerprint);
-        return (words[slot(fingerprint)] & bits) == bits;
+        return (words.getLong(wordPosition(fingerprint)) & bits) == bits;
     }
 
-    private int slot(long fingerprint) {
-        return (int) (((fingerprint >>> 32) * words.length) >>> 32);
+    private int wordPosition(long fingerprint) {
+        return (int) (((fingerprint >>> 32) * (words.capacity() / Long.BYTES)) >>> 32) * Long.BYTES;
     }
 
     /** A shift uses only the low six bits of its distance. */

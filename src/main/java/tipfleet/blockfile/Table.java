@@ -3,10 +3,11 @@ package tipfleet.blockfile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted table in a block file. Its directory (each page's first key, and a filter) is held on the heap, so an absent
+ * A sorted table in a block file. Its directory (each page's first key, and a filter) is held in memory, so an absent
  * key rarely costs a read and a present one costs one.
  *
  * <p>A key is a name (a hash or an address) and, in the history table, a suffix.
@@ -16,22 +17,22 @@ public final class Table {
     private final int nameBytes;
     private final int keyBytes;
 
-    /** One more than there are pages: the last is where the last page ends. */
-    private final int[] pagePositions;
+    private final int pageCount;
 
-    private final byte[] firstKeys;
+    /** The page count, each page's position and the end of the last, each page's first key, and the filter. */
+    private final ByteBuffer directory;
+
     private final Filter filter;
 
-    Table(Frames frames, int directoryPosition, int nameBytes, int keyBytes) throws IOException {
+    Table(Frames frames, int directoryPosition, int nameBytes, int keyBytes, IntFunction<ByteBuffer> memory)
+            throws IOException {
         this.frames = frames;
         this.nameBytes = nameBytes;
         this.keyBytes = keyBytes;
-        ByteBuffer directory = frames.read(directoryPosition, TableWriter.PAGE_BYTES);
-        pagePositions = new int[directory.getInt() + 1];
-        Arrays.setAll(pagePositions, i -> directory.getInt());
-        firstKeys = new byte[pageCount() * keyBytes];
-        directory.get(firstKeys);
-        filter = Filter.read(directory);
+        ByteBuffer checked = frames.read(directoryPosition, TableWriter.PAGE_BYTES);
+        directory = memory.apply(checked.remaining()).put(checked);
+        pageCount = directory.getInt(0);
+        filter = new Filter(directory.position(firstKeyAt(pageCount)));
     }
 
     /** The value for that name, as the remaining bytes of a buffer. */
@@ -52,8 +53,24 @@ public final class Table {
         return filter.mayContain(name.fingerprint());
     }
 
-    private int pageCount() {
-        return pagePositions.length - 1;
+    private int pagePosition(int page) {
+        return directory.getInt((1 + page) * Integer.BYTES);
+    }
+
+    private int firstKeyAt(int page) {
+        return (2 + pageCount) * Integer.BYTES + page * keyBytes;
+    }
+
+    /** Keys are whole numbers of ints. */
+    private boolean startsAtOrBefore(int page, ByteBuffer key) {
+        int start = firstKeyAt(page);
+        for (int at = 0; at < keyBytes; at += Integer.BYTES) {
+            int order = Integer.compareUnsigned(directory.getInt(start + at), key.getInt(at));
+            if (order != 0) {
+                return order < 0;
+            }
+        }
+        return true;
     }
 
     private int compare(byte[] bytes, int at, byte[] key) {
@@ -61,12 +78,12 @@ public final class Table {
     }
 
     /** The last page that starts at or before the key, or else the first page. */
-    private int pageFor(byte[] key) {
+    private int pageFor(ByteBuffer key) {
         int low = 0;
-        int high = pageCount() - 1;
+        int high = pageCount - 1;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            if (compare(firstKeys, middle * keyBytes, key) <= 0) {
+            if (startsAtOrBefore(middle, key)) {
                 low = middle;
             } else {
                 high = middle - 1;
@@ -112,7 +129,7 @@ public final class Table {
 
         /** Moves to the first entry at or after the key. */
         boolean seek(byte[] key) throws IOException {
-            boolean valid = load(pageFor(key));
+            boolean valid = load(pageFor(ByteBuffer.wrap(key)));
             while (valid && compare(bytes, at, key) < 0) {
                 valid = next();
             }
@@ -136,10 +153,10 @@ public final class Table {
         }
 
         private boolean load(int number) throws IOException {
-            if (number >= pageCount()) {
+            if (number >= pageCount) {
                 return false;
             }
-            ByteBuffer payload = frames.read(pagePositions[number], pagePositions[number + 1] - pagePositions[number]);
+            ByteBuffer payload = frames.read(pagePosition(number), pagePosition(number + 1) - pagePosition(number));
             bytes = payload.array();
             page = number;
             at = payload.arrayOffset() + payload.position();

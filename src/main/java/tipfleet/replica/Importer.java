@@ -146,7 +146,8 @@ final class Importer implements AutoCloseable {
         }
 
         // Before the coordinator has spoken, the empty chain says nothing about which files are needed.
-        String discardTrouble = planned.root() == null || inventory.recovering() ? null : discard(plan.discard());
+        String discardTrouble =
+                planned.root() == null || inventory.recovering() ? null : discard(unwanted(plan, planned, inventory));
         fetcher.want(
                 inventory.recovering() ? inventory.damaged() : plan.fetch(),
                 block -> planned.find(block.hash()) != null);
@@ -189,6 +190,17 @@ final class Importer implements AutoCloseable {
             entries.add(entry);
         }
         return entries;
+    }
+
+    /** A damaged file is in no stock. If it would not be kept once mended, nobody may ever supply it. */
+    private List<BlockInfo> unwanted(ImportPlan plan, Chain planned, Inventory inventory) {
+        if (inventory.damagedUnsettled().isEmpty()) {
+            return plan.discard();
+        }
+        Stock mended =
+                new Stock(inventory.settledCount(), unapplied, Set.copyOf(inventory.damagedUnsettled()), List.of());
+        return Stream.concat(plan.discard().stream(), ImportPlan.of(planned, mended, limits).discard().stream())
+                .toList();
     }
 
     /** Returns what went wrong, if anything. */

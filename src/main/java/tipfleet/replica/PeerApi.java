@@ -56,7 +56,8 @@ final class PeerApi {
         } catch (DamagedDataException e) {
             throw new ApiException(503, "damaged_data", "this replica cannot say: " + e.getMessage());
         }
-        if (block == null) {
+        // Until it has caught up, a replica cannot tell a block that has settled since from one that was dropped.
+        if (block == null || (!caughtUp && store.isUnsettled(block.hash()))) {
             throw caughtUp
                     ? new ApiException(404, "not_found", "this replica has no such block")
                     : new ApiException(503, "catching_up", "this replica lacks part of the history");

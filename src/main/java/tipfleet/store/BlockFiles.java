@@ -27,12 +27,14 @@ final class BlockFiles implements AutoCloseable {
 
     private final StoreFolder folder;
     private final BlockBytes open;
+    private final Indexes indexes;
     private final Runnable onDamage;
     private final Map<Hash, BlockInfo> damaged = new ConcurrentHashMap<>();
 
     BlockFiles(StoreFolder folder, StoreSettings settings, Runnable onDamage) {
         this.folder = folder;
         this.open = new BlockBytes(folder, settings);
+        this.indexes = new Indexes(settings.mappedHeights() > 0);
         this.onDamage = onDamage;
     }
 
@@ -44,9 +46,9 @@ final class BlockFiles implements AutoCloseable {
         ReadAhead.start(folder.block(block.hash()), position, length);
     }
 
+    /** The caller has its one reference. */
     IndexedBlock index(BlockInfo block) throws IOException {
-        BlockFile file = reader(block);
-        return new IndexedBlock(file, file.loadIndex());
+        return indexes.load(reader(block));
     }
 
     /** Opens the marked blocks. One whose import did not finish, or that cannot be opened, is dropped. */
@@ -156,6 +158,7 @@ final class BlockFiles implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        indexes.close();
         open.close();
     }
 

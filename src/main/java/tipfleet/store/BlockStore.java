@@ -5,6 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
@@ -38,7 +41,7 @@ public final class BlockStore implements AutoCloseable {
         log = resources.add(SettledLog.open(folder));
         files = resources.add(new BlockFiles(folder, settings, onDamage));
         files.loadMissing();
-        shelf = new Shelf(files);
+        shelf = resources.add(new Shelf(files));
         settler = resources.add(new Settler(folder, settings, files, shelf, log, onDamage));
         settler.start();
         scrubber = new Scrubber(shelf, settler, files);
@@ -110,6 +113,11 @@ public final class BlockStore implements AutoCloseable {
         return block;
     }
 
+    /** Whether the block is stored, damaged or not, and no entry of the settled log has been applied for it. */
+    public boolean isUnsettled(Hash hash) {
+        return shelf.holdings().unsettled().containsKey(hash);
+    }
+
     /** Where a stored block's file is. The path never changes. */
     public Path path(Hash hash) {
         return folder.block(hash);
@@ -117,10 +125,14 @@ public final class BlockStore implements AutoCloseable {
 
     public Inventory inventory() {
         Holdings holdings = shelf.holdings();
-        List<BlockInfo> undamaged = holdings.unsettledBlocks().stream()
-                .filter(block -> !files.isDamaged(block.hash()))
-                .toList();
-        return new Inventory(holdings.progress().count(), undamaged, damaged(), settler.isRecovering(holdings));
+        Map<Boolean, List<BlockInfo>> byDamage = holdings.unsettledBlocks().stream()
+                .collect(Collectors.partitioningBy(block -> files.isDamaged(block.hash())));
+        return new Inventory(
+                holdings.progress().count(),
+                Objects.requireNonNull(byDamage.get(false)),
+                damaged(),
+                Objects.requireNonNull(byDamage.get(true)),
+                settler.isRecovering(holdings));
     }
 
     /**

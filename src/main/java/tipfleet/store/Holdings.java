@@ -1,10 +1,13 @@
 package tipfleet.store;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
@@ -47,6 +50,14 @@ record Holdings(@Nullable Hash origin, @Nullable BaseView base, Batch batch, Map
 
     Progress progress() {
         return batch.progress();
+    }
+
+    /** The store has one reference to each. */
+    Set<IndexedBlock> indexedBlocks() {
+        Set<IndexedBlock> blocks = Collections.newSetFromMap(new IdentityHashMap<>());
+        blocks.addAll(unsettled.values());
+        blocks.addAll(batch.finalBlocks());
+        return blocks;
     }
 
     /** Parents before their children. */

@@ -8,6 +8,12 @@ import tipfleet.chain.BlockInfo;
  *
  * @param unsettled the undamaged blocks that have not settled, lowest first
  * @param damaged blocks whose files must be fetched and added again, lowest first
+ * @param damagedUnsettled those of them that have not settled, and so may never be needed
  * @param recovering whether this disk's settled log has yet to be replayed, after a start or damage
  */
-public record Inventory(long settledCount, List<BlockInfo> unsettled, List<BlockInfo> damaged, boolean recovering) {}
+public record Inventory(
+        long settledCount,
+        List<BlockInfo> unsettled,
+        List<BlockInfo> damaged,
+        List<BlockInfo> damagedUnsettled,
+        boolean recovering) {}

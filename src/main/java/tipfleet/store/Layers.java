@@ -23,7 +23,7 @@ import tipfleet.ledger.Hash;
  *                       \- 9'          a fork shares the base and block 8
  * </pre>
  */
-final class Layers {
+final class Layers implements AutoCloseable {
     /** A position after every transaction of any block. */
     private static final int END = Integer.MAX_VALUE;
 
@@ -32,11 +32,37 @@ final class Layers {
     private final BaseView base;
     private final BlockFiles files;
 
-    Layers(BlockHeader header, List<IndexedBlock> newestFirst, BaseView base, BlockFiles files) {
+    private Layers(BlockHeader header, List<IndexedBlock> newestFirst, BaseView base, BlockFiles files) {
         this.header = header;
         this.newestFirst = newestFirst.toArray(IndexedBlock[]::new);
         this.base = base;
         this.files = files;
+    }
+
+    /** Takes a reference to the view and to each block. Null if one of them has already lost its last. */
+    static @Nullable Layers tryRetain(
+            BlockHeader header, List<IndexedBlock> newestFirst, BaseView base, BlockFiles files) {
+        if (!base.tryRetain()) {
+            return null;
+        }
+        int retained = 0;
+        while (retained < newestFirst.size() && newestFirst.get(retained).tryRetain()) {
+            retained++;
+        }
+        Layers layers = new Layers(header, newestFirst.subList(0, retained), base, files);
+        if (retained < newestFirst.size()) {
+            layers.close();
+            return null;
+        }
+        return layers;
+    }
+
+    @Override
+    public void close() {
+        for (IndexedBlock block : newestFirst) {
+            block.close();
+        }
+        base.close();
     }
 
     BlockHeader header() {

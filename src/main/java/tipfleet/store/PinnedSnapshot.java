@@ -1,5 +1,7 @@
 package tipfleet.store;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class PinnedSnapshot implements Snapshot {
     private final long keepHeight;
     private final Supplier<@Nullable Layers> freshLayers;
     private volatile Layers layers;
+
+    /** Layers over a base that has been closed. Reads that began before that may still be using their blocks. */
+    private final Queue<Layers> outdated = new ConcurrentLinkedQueue<>();
 
     PinnedSnapshot(Layers layers, long keepHeight, Supplier<@Nullable Layers> freshLayers) {
         this.layers = layers;
@@ -82,7 +87,8 @@ final class PinnedSnapshot implements Snapshot {
     @Override
     public void close() {
         if (pins.release()) {
-            layers.base().close();
+            outdated.forEach(Layers::close);
+            layers.close();
         }
     }
 
@@ -101,6 +107,7 @@ final class PinnedSnapshot implements Snapshot {
             if (fresh == null) {
                 throw new DamagedDataException("the snapshot of " + header() + " is being rebuilt", null);
             }
+            outdated.add(layers);
             layers = fresh;
         }
         return layers;

@@ -180,13 +180,18 @@ final class Settler implements AutoCloseable {
     private void apply(Settled entry) throws IOException {
         if (entry.abandoned()) {
             shelf.expect(entry);
+            shelf.settle(entry, null);
+        } else {
+            try (IndexedBlock block = indexed(entry.block())) {
+                shelf.settle(entry, block);
+            }
         }
-        shelf.settle(entry, entry.abandoned() ? null : indexed(entry.block()));
     }
 
+    /** With a reference for the caller. */
     private IndexedBlock indexed(BlockInfo block) {
         IndexedBlock loaded = shelf.holdings().unsettled().get(block.hash());
-        if (loaded != null && loaded.info().equals(block)) {
+        if (loaded != null && loaded.info().equals(block) && loaded.tryRetain()) {
             return loaded;
         }
         requireUndamaged(block);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import tipfleet.ledger.Hash;
  * Keeps the {@link Holdings} in step with the files on disk. Changes take this object's lock, so adding, settling and
  * discarding the same block cannot interleave; reads take none.
  */
-final class Shelf {
+final class Shelf implements AutoCloseable {
     private final BlockFiles files;
 
     /** Guards only the swap of {@link #holdings}, so that it is never held across I/O. */
@@ -56,8 +57,9 @@ final class Shelf {
         }
         files.mark(block);
         files.install(block, verified);
-        IndexedBlock indexed = files.index(block);
-        change(now -> now.with(indexed));
+        try (IndexedBlock indexed = files.index(block)) {
+            change(now -> now.with(indexed));
+        }
     }
 
     /** Remembers to fetch a settled block whose file is not here. */
@@ -147,7 +149,7 @@ final class Shelf {
         }
     }
 
-    /** The block's layers, with a reference to their view of the base; or null. */
+    /** The block's layers, which the caller must close; or null. */
     @Nullable
     Layers layers(Hash hash, long keepHeight) {
         while (true) {
@@ -160,11 +162,18 @@ final class Shelf {
             if (base == null || chain == null || block == null || (top != null && top.height() > keepHeight)) {
                 return null;
             }
-            if (base.tryRetain()) {
-                chain.addAll(now.batch().finalBlocks().reversed());
-                return new Layers(block.header(), chain, base, files);
+            chain.addAll(now.batch().finalBlocks().reversed());
+            Layers layers = Layers.tryRetain(block.header(), chain, base, files);
+            if (layers != null) {
+                return layers;
             }
         }
+    }
+
+    /** Lets go of the unsettled blocks. The settled ones went with the base. */
+    @Override
+    public void close() {
+        change(now -> new Holdings(now.origin(), now.base(), now.batch(), Map.of()));
     }
 
     /** A block that the base cannot vouch for is taken as unsettled. Rebuilding the base sorts it out. */
@@ -195,9 +204,19 @@ final class Shelf {
         }
     }
 
+    /** The caller must have a reference to any block that the change brings in. */
     private void change(UnaryOperator<Holdings> change) {
+        Set<IndexedBlock> gone;
         synchronized (swap) {
-            holdings = change.apply(holdings);
+            Holdings next = change.apply(holdings);
+            gone = holdings.indexedBlocks();
+            for (IndexedBlock block : next.indexedBlocks()) {
+                if (!gone.remove(block) && !block.tryRetain()) {
+                    throw new IllegalStateException("the index of block " + block.info() + " has been freed");
+                }
+            }
+            holdings = next;
         }
+        gone.forEach(IndexedBlock::close);
     }
 }

@@ -9,7 +9,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param batchBytes how many bytes of settled blocks are merged into the base at a time
  * @param namesPerStep how many addresses and hashes a merge writes for each entry that settles meanwhile
  * @param openFiles descriptors for block files, and as many again for the base
- * @param mappedHeights how many of the newest heights are read through mappings
+ * @param mappedHeights how many of the newest heights are read through mappings. With none, indexes stay on the heap
+ *     too, since freeing either kind of native memory involves every thread of the process
  * @param reserveBytes free disk space below which the store takes no new block, so that merges can still finish
  */
 public record StoreSettings(

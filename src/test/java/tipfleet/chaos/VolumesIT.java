@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -31,14 +32,18 @@ class VolumesIT {
     }
 
     private String inSandbox(String kind) throws IOException, InterruptedException {
-        List<String> java = List.of(
+        return inSandbox(Inside.class, kind, directory.resolve("data").toString());
+    }
+
+    /** Returns what the main class prints. */
+    static String inSandbox(Class<?> main, String... arguments) throws IOException, InterruptedException {
+        List<String> java = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Inside.class.getName(),
-                kind,
-                directory.resolve("data").toString());
+                main.getName()));
+        java.addAll(List.of(arguments));
         Process process = Sandbox.around(java).redirectErrorStream(true).start();
         return process.inputReader().readAllAsString().strip();
     }

@@ -117,7 +117,7 @@ class FetcherTest {
         return new BlockInfo(header, 1000, new Hash(height, 0, 0, 3));
     }
 
-    private record NoFiles() implements BlockFiles {
+    record NoFiles() implements BlockFiles {
         @Override
         public Optional<Path> find(Hash block) {
             return Optional.empty();

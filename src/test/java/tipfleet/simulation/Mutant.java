@@ -29,11 +29,11 @@ import javax.tools.ToolProvider;
 
 /**
  * A second copy of the program with some source text changed, compiled in memory. This is how bugs and rival designs
- * get into the simulation without leaving a trace in the product.
+ * get into a test without leaving a trace in the product.
  */
-final class Mutant extends ClassLoader {
+public final class Mutant extends ClassLoader {
     /** Replaces the one occurrence of some code in a class under {@code tipfleet}. White space is ignored. */
-    record Edit(String className, String code, String replacement) {
+    public record Edit(String className, String code, String replacement) {
         Path source() {
             Path file = Path.of("java/tipfleet", className.replace('.', '/') + ".java");
             return Path.of(className.startsWith("simulation.") ? "src/test" : "src/main")
@@ -56,7 +56,7 @@ final class Mutant extends ClassLoader {
 
     private final Map<String, ByteArrayOutputStream> compiled = new HashMap<>();
 
-    Mutant(List<Edit> edits) {
+    public Mutant(List<Edit> edits) {
         super(Mutant.class.getClassLoader());
         try {
             Map<Path, String> sources = new LinkedHashMap<>();
@@ -84,7 +84,7 @@ final class Mutant extends ClassLoader {
 
     /** Makes the mutant's own version of a class. {@code T} must be one of the JDK's types, which both copies share. */
     @SuppressWarnings("unchecked")
-    <T> T instantiate(Class<? extends T> type) {
+    public <T> T instantiate(Class<? extends T> type) {
         try {
             Constructor<?> constructor = loadClass(type.getName()).getDeclaredConstructor();
             constructor.setAccessible(true);

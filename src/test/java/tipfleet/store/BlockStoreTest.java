@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +20,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.blockfile.BlockFile;
 import tipfleet.blockfile.EncodedBlock;
+import tipfleet.blockfile.Key;
 import tipfleet.blockfile.RandomBlocks;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
@@ -217,6 +220,38 @@ class BlockStoreTest {
         assertThat(ProcessUse.openFiles())
                 .filteredOn(file -> file.startsWith(StoreFolder.in(data).blocks()))
                 .hasSize(Stores.TINY.openFiles());
+    }
+
+    @Test
+    void aReadAfterClosingLeavesNoFileOpen() throws IOException {
+        Stores.add(store, first);
+        BlockFiles files = new BlockFiles(StoreFolder.in(data), new StoreSettings(1, 1, 1, 1, 0, 0), () -> {});
+        BlockFile reader = files.reader(store.info(first.hash()));
+        store.close();
+        files.close();
+
+        assertThatThrownBy(reader::ethereum).isInstanceOf(ClosedChannelException.class);
+        assertThat(ProcessUse.openFiles()).noneMatch(file -> file.startsWith(data));
+    }
+
+    @Test
+    void anIndexIsFreedOnlyOnceItsLastReaderIsDone() throws IOException {
+        BlockInfo block = Stores.add(store, first);
+        store.close();
+        Key account = Key.of(first.accounts().getFirst().address());
+        try (BlockFiles files = new BlockFiles(StoreFolder.in(data), Stores.TINY, () -> {})) {
+            Shelf shelf = new Shelf(files);
+            IndexedBlock indexed = shelf.holdings().unsettled().get(block.hash());
+            assertThat(indexed.tryRetain()).isTrue();
+
+            shelf.close();
+            files.index(block).close();
+            assertThat(indexed.index().accounts().get(account)).isNotNull();
+
+            indexed.close();
+            files.index(block).close();
+            assertThatThrownBy(() -> indexed.index().accounts().get(account)).isInstanceOf(IllegalStateException.class);
+        }
     }
 
     private static Block emptied(Block block) {

@@ -97,6 +97,8 @@ final class StoreBenchmark implements Callable<Integer> {
                 .start()
                 .waitFor();
         try (BlockStore store = open()) {
+            // As in a replica, the first scrub brings the newest blocks back.
+            store.scrub();
             BlockInfo tip = store.inventory().unsettled().getLast();
             try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
                 new ReadBenchmark(snapshot, ledger, tip.height(), reads).coldPages();

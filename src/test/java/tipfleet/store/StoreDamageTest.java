@@ -52,6 +52,7 @@ class StoreDamageTest {
                 store.settle(log.getLast());
             }
         }
+        assertThat(tables()).as("some blocks are in the base").isNotEmpty();
     }
 
     @AfterEach
@@ -104,7 +105,8 @@ class StoreDamageTest {
         restartAfter(() -> {});
         try (Snapshot snapshot = pinTip()) {
             for (Path table : tables()) {
-                Stores.flipBit(table, Files.size(table) / 3);
+                // Opening has put the first data block in the cache.
+                Stores.flipBit(table, Files.size(table) / 2);
             }
             assertThat(refusals(snapshot)).isPositive();
             assertThat(reports).hasValue(1);
@@ -118,6 +120,24 @@ class StoreDamageTest {
             assertThat(refusals(snapshot)).isZero();
             assertWhole();
         }
+    }
+
+    @Test
+    void aMergeThatMeetsADamagedBlockHalfWayStartsAgainOnceItIsReplaced() throws IOException {
+        Path table = folder.staging().resolve("batch.sst");
+        store.close();
+        store = BlockStore.open(data, Stores.tiny(1), () -> {});
+        Stores.recover(store);
+        settleOneMore();
+        assertThat(table).exists();
+        Block merging = chain.get(SETTLED - 1);
+        Stores.truncate(store.path(merging.hash()), 2000);
+
+        assertThatThrownBy(this::settleOneMore).isInstanceOf(DamagedDataException.class);
+        assertThat(table).doesNotExist();
+
+        healFromPeer();
+        assertWhole();
     }
 
     @Test
@@ -212,6 +232,13 @@ class StoreDamageTest {
         assertWhole();
     }
 
+    private void settleOneMore() throws IOException {
+        chain.add(names.child(tip(), 80));
+        Stores.add(store, tip());
+        log.add(new Settled(log.size(), store.info(chain.get(log.size()).hash()), false));
+        store.settle(log.getLast());
+    }
+
     private void damageSomeFile() throws IOException {
         List<Path> files;
         try (Stream<Path> all = Files.walk(random.nextBoolean() ? folder.base() : folder.root())) {
@@ -263,7 +290,7 @@ class StoreDamageTest {
     /** Asks everything. A wrong answer fails the test; a refusal is counted. */
     private int refusals(Snapshot snapshot) {
         int refusals = 0;
-        for (Runnable check : new ListLedger(chain).checks(snapshot, SETTLED, names, chain, random)) {
+        for (Runnable check : new ListLedger(chain).checks(snapshot, chain.size() - 3, names, chain, random)) {
             try {
                 check.run();
             } catch (DamagedDataException e) {
@@ -286,7 +313,7 @@ class StoreDamageTest {
     }
 
     private Snapshot pinTip() {
-        return store.pin(tip().hash(), SETTLED);
+        return store.pin(tip().hash(), chain.size() - 3);
     }
 
     private Block tip() {

@@ -1,8 +1,10 @@
 package tipfleet.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -13,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -24,21 +29,63 @@ import tipfleet.chain.Settled;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.Hash;
 import tipfleet.node.Folders;
+import tipfleet.simulation.Mutant;
+import tipfleet.simulation.Mutant.Edit;
 
 /** The store against {@link ListLedger}, over random fork trees, merges, restarts and crashes at each step of a write. */
 class StoreModelTest {
     private static final int STEPS = 70;
 
     @Property(tries = 12, seed = "20270105", shrinking = ShrinkingMode.OFF)
-    void everySnapshotEqualsTheModelWhateverHappensToTheStore(@ForAll long seed) throws IOException {
-        Path scratch = Files.createTempDirectory("store-model");
-        try (Run run = new Run(seed, scratch)) {
-            for (int step = 0; step < STEPS; step++) {
-                run.step();
+    void everySnapshotEqualsTheModelWhateverHappensToTheStore(@ForAll long seed) {
+        new Story().accept(seed);
+    }
+
+    @Example
+    void mergingABlockBeforeItIsFinalIsCaught() {
+        assertCaught(new Edit("store.Settler", "into.beginMerge(batch);", """
+                var blocks = new java.util.ArrayList<>(batch.finalBlocks());
+                shelf.holdings().unsettled().values().stream()
+                        .filter(block -> block.info().parent().equals(batch.progress().topBlock().hash()))
+                        .min(java.util.Comparator.comparing(block -> block.info().hash()))
+                        .ifPresent(blocks::add);
+                into.beginMerge(new Batch(batch.entries(), blocks, batch.progress()));
+                """));
+    }
+
+    @Example
+    void mergingUnderAReaderThatNeedsTheOlderBaseIsCaught() {
+        assertCaught(new Edit("store.BaseView", ".setSnapshot(snapshot)", ""));
+    }
+
+    private static void assertCaught(Edit bug) {
+        LongConsumer story = new Mutant(List.of(bug)).instantiate(Story.class);
+
+        assertThatThrownBy(() -> LongStream.range(0, 12).forEach(story))
+                .isInstanceOf(AssertionError.class)
+                .hasStackTraceContaining(ListLedger.class.getName());
+    }
+
+    private static final class Story implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            try {
+                tell(seed);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-            run.checkEveryStoredBlockDecodes();
-        } finally {
-            Folders.delete(scratch);
+        }
+
+        private static void tell(long seed) throws IOException {
+            Path scratch = Files.createTempDirectory("store-model");
+            try (Run run = new Run(seed, scratch)) {
+                for (int step = 0; step < STEPS; step++) {
+                    run.step();
+                }
+                run.checkEveryStoredBlockDecodes();
+            } finally {
+                Folders.delete(scratch);
+            }
         }
     }
 

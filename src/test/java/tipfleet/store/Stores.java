@@ -17,9 +17,13 @@ public final class Stores {
     public static final Hash ORIGIN = new Hash(7, 7, 7, 7);
 
     /** Batches are a few blocks, merged in a few steps, and files are opened and mapped again all the time. */
-    static final StoreSettings TINY = new StoreSettings(64 << 10, 30_000, 150, 3, 4, 0);
+    static final StoreSettings TINY = tiny(150);
 
     private Stores() {}
+
+    static StoreSettings tiny(int namesPerStep) {
+        return new StoreSettings(64 << 10, 30_000, namesPerStep, 3, 4, 0);
+    }
 
     interface Action {
         void run() throws IOException;

@@ -1,0 +1,109 @@
+package tipfleet.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.blockfile.RandomBlocks;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.GrowingChain;
+import tipfleet.ledger.Block;
+import tipfleet.net.ApiClient;
+import tipfleet.net.ApiException;
+import tipfleet.net.ApiServer;
+import tipfleet.net.Credentials;
+import tipfleet.net.Network;
+import tipfleet.net.Transport;
+import tipfleet.node.Resources;
+import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.relay.Relay;
+import tipfleet.store.BlockStore;
+import tipfleet.store.Stores;
+
+/** A replica has two rival blocks. The rest of the fleet served one, and has forgotten the other. */
+class DroppedBlockTest {
+    private final Resources open = new Resources();
+    private final Network network = Network.loopback(Credentials.generate());
+    private final RandomBlocks names = new RandomBlocks(1, 8, 100);
+    private final Block first = names.block(10, Stores.ORIGIN, 5);
+
+    @TempDir
+    Path data;
+
+    private BlockStore store;
+    private BlockInfo served;
+    private BlockInfo dropped;
+
+    @BeforeEach
+    void fill() throws IOException {
+        store = open.add(Stores.open(data));
+        served = Stores.add(store, first);
+        dropped = Stores.add(store, names.block(10, Stores.ORIGIN, 5));
+    }
+
+    @AfterEach
+    void stop() {
+        open.close();
+    }
+
+    @Test
+    void aDamagedFileIsGivenUpOnlyIfTheFleetHasDroppedItsBlock() throws IOException {
+        for (BlockInfo block : new BlockInfo[] {served, dropped}) {
+            Stores.flipBit(store.path(block.hash()), 500);
+            store.suspect(block.hash());
+        }
+        GrowingChain chain = new GrowingChain(16);
+        chain.offer(served);
+        chain.serve(served);
+        AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
+
+        startImporter(progress).chainChanged(chain.get());
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().damagedBlocks() == 1);
+
+        assertThat(store.inventory().damaged()).containsExactly(served);
+        assertThat(store.path(served.hash())).exists();
+        assertThat(store.path(dropped.hash())).doesNotExist();
+    }
+
+    @Test
+    void aReplicaThatIsCatchingUpVouchesOnlyForSettledBlocks() throws Exception {
+        Stores.addAndSettle(store, first, false);
+        ApiServer server = open.add(ApiServer.bind(network, 0));
+        PeerApi.addStoreRoutes(server, store, () -> false);
+        server.start();
+
+        assertThat(ask(server, served)).isEqualTo(served);
+        assertThatThrownBy(() -> ask(server, dropped))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo("catching_up"));
+    }
+
+    private BlockInfo ask(ApiServer server, BlockInfo block) throws IOException, InterruptedException {
+        try (ApiClient api = network.apiClient()) {
+            return api.get(
+                    api.uri(server.endpoint(), "/v1/stored/" + block.hash()), BlockInfo.class, Duration.ofMinutes(1));
+        }
+    }
+
+    private Importer startImporter(AtomicReference<Importer.Progress> progress) throws IOException {
+        EventLoopGroup loops = Transport.eventLoops("test-relay", 1);
+        open.add(() -> Transport.stop(loops));
+        Relay relay =
+                open.add(Relay.start(network, 0, loops.next(), new FetcherTest.NoFiles(), new PrometheusRegistry()));
+        Importer importer = open.add(
+                new Importer(store, relay, network, new Stalls(null), ImportPlan.Limits.DEFAULT, progress::set));
+        importer.start();
+        return importer;
+    }
+}
