@@ -12,39 +12,45 @@ import tipfleet.protocol.ReplicaState;
 /**
  * Loads three real coordinator processes with hollow replicas, and prints what the steady state and each storm cost.
  *
- * <p>Arguments: an empty folder, the number of replicas, the cores of each coordinator ({@code 0-1/2-3/4-5}), and the
- * signal that ends the leader ({@code kill} or {@code pause}).
+ * <p>Arguments: an empty folder, the number of replicas, two sets of cores ({@code 0-1/2-3}), and the signal that ends
+ * the leader ({@code kill} or {@code pause}). The leader has the first set. Its followers share the second until one
+ * inherits the first.
  */
 public final class ScaleBenchmark {
     private static final Duration BLOCK_INTERVAL = Duration.ofSeconds(2);
 
     private final HollowFleet fleet;
 
-    private ScaleBenchmark(HollowFleet fleet) {
+    private final String firstCores;
+
+    private ScaleBenchmark(HollowFleet fleet, String firstCores) {
         this.fleet = fleet;
+        this.firstCores = firstCores;
     }
 
     public static void main(String[] args) throws Exception {
-        List<String> cores = List.of(args[2].split("/"));
+        String[] cores = args[2].split("/", 2);
         try (HollowFleet fleet = new HollowFleet(
                 Files.createDirectories(Path.of(args[0])),
                 3,
-                6,
-                node -> node.start(builder -> builder.command()
-                        .addAll(
-                                0,
-                                List.of(
-                                        "taskset",
-                                        "-c",
-                                        cores.get(node.id().charAt(node.id().length() - 1) - '0')))))) {
-            new ScaleBenchmark(fleet).run(Integer.parseInt(args[1]), args[3].equals("pause"));
+                Runtime.getRuntime().availableProcessors(),
+                node -> node.start(builder -> builder.command().addAll(0, List.of("taskset", "-c", cores[1]))))) {
+            new ScaleBenchmark(fleet, cores[0]).run(Integer.parseInt(args[1]), args[3].equals("pause"));
         }
+    }
+
+    private void moveToFirstCores(LocalNode node) throws Exception {
+        new ProcessBuilder("taskset", "-a", "-p", "-c", firstCores, Long.toString(node.pid()))
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .waitFor();
     }
 
     private void run(int replicas, boolean pause) throws Exception {
         fleet.addReplicas(2);
         fleet.advance();
         Thread.sleep(Duration.ofSeconds(8));
+        moveToFirstCores(fleet.leader());
         timed("join of " + replicas, () -> {
             fleet.addReplicas(replicas - 2);
             fleet.awaitHeadServed();
@@ -53,6 +59,7 @@ public final class ScaleBenchmark {
         steady("steady", 15);
 
         LocalNode leader = fleet.leader();
+        moveToFirstCores(fleet.others(leader).getFirst());
         timed("leader " + (pause ? "paused" : "killed") + ", 3 s with no block", () -> {
             if (pause) {
                 leader.pause();
@@ -72,6 +79,7 @@ public final class ScaleBenchmark {
 
     private void steady(String name, int blocks) throws Exception {
         ProcessHandle leader = ProcessHandle.of(fleet.leader().pid()).orElseThrow();
+        long sentBefore = sent();
         Duration cpuBefore = leader.info().totalCpuDuration().orElseThrow();
         fleet.gaps.reset();
         long[] lagMillis = new long[blocks];
@@ -87,8 +95,16 @@ public final class ScaleBenchmark {
                         / (double) (System.nanoTime() - start);
         Arrays.sort(lagMillis);
         System.out.printf(
-                "%s: leader %.3f cores; registered to served by all: median %d ms, worst %d ms; %s%n",
-                name, cores, lagMillis[blocks / 2], lagMillis[blocks - 1], aftermath());
+                "%s: leader %.3f cores, %.1f messages to a replica for each block; registered to served by all: median %d ms, worst %d ms; %s%n",
+                name, cores, (sent() - sentBefore) / (double) (blocks * fleet.replicas.size()), lagMillis[blocks / 2], lagMillis[blocks - 1], aftermath());
+    }
+
+    private long sent() throws Exception {
+        return fleet.metrics(fleet.leader().url().toString())
+                .lines()
+                .filter(line -> line.startsWith("tipfleet_coordinator_sent_messages_total"))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
+                .sum();
     }
 
     private interface Step {
