@@ -24,6 +24,10 @@ final class Audience {
     private final LongToIntFunction heardSince;
     private long lookedAt = Timing.LONG_AGO;
     private long listeningSince;
+    private int linksBefore;
+    /** Whether it has heard nearly all at once since it began to lead, and since it last gained links. */
+    private boolean settled;
+
     private long doubtedAt = Timing.LONG_AGO;
     private volatile int stillHeard = Integer.MAX_VALUE;
 
@@ -41,6 +45,9 @@ final class Audience {
         if (!leading || now - lookedAt > 2 * LOOK_INTERVAL) {
             listeningSince = now;
         }
+        int links = openLinks.getAsInt();
+        settled &= leading && links <= linksBefore;
+        linksBefore = links;
         lookedAt = now;
         boolean listened = now - listeningSince >= QUIET;
         if (now - doubtedAt >= LINKS_CLOSE_WITHIN) {
@@ -50,7 +57,10 @@ final class Audience {
         }
         if (listened && now - doubtedAt >= DOUBT_INTERVAL) {
             int heard = heardSince.applyAsInt(now - QUIET);
-            if (2 * heard < openLinks.getAsInt()) {
+            settled |= 10 * heard >= 9 * links;
+            // In a storm of joins or after an election, an overloaded leader hears some, and handing over repeats the
+            // storm.
+            if ((settled ? 2 : 10) * heard < links) {
                 doubtedAt = now;
                 stillHeard = heard;
             }

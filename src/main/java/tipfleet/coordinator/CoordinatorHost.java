@@ -57,7 +57,7 @@ final class CoordinatorHost {
         this.traffic = traffic;
         this.coordinator = new Coordinator(policy, new LogEffects());
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
-        this.planner = new SourcePlanner(coordinator, thread, planning);
+        this.planner = new SourcePlanner(coordinator, thread, planning, traffic.openLinks::sum);
         this.audience = new Audience(traffic.replicasHeardAt::size, traffic::replicasHeardSince);
         this.member = new RaftMember(group, raft, new Replication(this, audience, traffic));
     }

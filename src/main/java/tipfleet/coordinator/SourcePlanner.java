@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import tipfleet.chain.Sources;
 import tipfleet.node.Lifecycle;
 import tipfleet.protocol.leader.Coordinator;
@@ -17,6 +18,8 @@ import tipfleet.relay.Topology;
 final class SourcePlanner {
     private static final long GATHER_NANOS = MILLISECONDS.toNanos(20);
 
+    private static final long GATHER_NANOS_A_LINK = 200_000;
+
     /** After a plan, rest this many times as long as it took: a storm in a large fleet then costs a bounded share. */
     private static final int REST_FACTOR = 4;
 
@@ -26,12 +29,14 @@ final class SourcePlanner {
     private final Coordinator coordinator;
     private final Scheduler thread;
     private final Executor planning;
+    private final LongSupplier links;
     private boolean stale;
     private boolean busy;
     private int feedTurn;
     private int stuckChecks;
 
-    SourcePlanner(Coordinator coordinator, Scheduler thread, Executor planning) {
+    SourcePlanner(Coordinator coordinator, Scheduler thread, Executor planning, LongSupplier links) {
+        this.links = links;
         this.coordinator = coordinator;
         this.thread = thread;
         this.planning = planning;
@@ -42,7 +47,7 @@ final class SourcePlanner {
         stale = true;
         if (!busy) {
             busy = true;
-            thread.schedule(this::planIfStale, GATHER_NANOS);
+            thread.schedule(this::planIfStale, gatherNanos());
         }
     }
 
@@ -63,6 +68,14 @@ final class SourcePlanner {
         thread.schedule(this::watchSpread, STUCK_NANOS);
     }
 
+    /**
+     * Long enough for a new leader to have heard everyone. A plan for part of the fleet sends each replica sources that
+     * the next plan replaces, when renewals are most urgent; meanwhile it keeps those that it has.
+     */
+    private long gatherNanos() {
+        return Math.max(GATHER_NANOS, links.getAsLong() * GATHER_NANOS_A_LINK);
+    }
+
     private void planIfStale() {
         busy = stale;
         if (!stale) {
@@ -76,8 +89,8 @@ final class SourcePlanner {
             Map<String, Sources> plan = Topology.plan(peers.feeds(), peers.replicas(), peers.serving(), turn);
             thread.execute(() -> {
                 coordinator.assignSources(plan);
-                long rest = Math.clamp(REST_FACTOR * (thread.nanos() - startNanos), GATHER_NANOS, 25 * GATHER_NANOS);
-                thread.schedule(this::planIfStale, rest);
+                long rest = Math.min(REST_FACTOR * (thread.nanos() - startNanos), 25 * GATHER_NANOS);
+                thread.schedule(this::planIfStale, Math.max(rest, gatherNanos()));
             });
         }));
     }

@@ -29,8 +29,8 @@ public final class Timing {
      */
     public static final long SILENCE = 3 * RENEWAL_INTERVAL;
 
-    /** The furthest ahead that a handover is ever scheduled. */
-    public static final long MAX_HANDOVER_LEAD = 250 * MILLISECOND;
+    /** The furthest ahead that a handover is ever scheduled. Only a fleet of thousands needs more than half of it. */
+    public static final long MAX_HANDOVER_LEAD = 500 * MILLISECOND;
 
     /** Any two clocks run at rates within one part in this many. Two crystals that nothing slews: one in 5,000. */
     private static final long DRIFT_DIVISOR = 500;

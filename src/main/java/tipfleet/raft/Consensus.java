@@ -126,10 +126,9 @@ final class Consensus implements Transport, StateMachine {
         }
     }
 
-    void handOver(String heir) {
-        if (leadership != null) {
-            leadership.handOver(heir);
-        }
+    /** Returns false if this member does not lead, or is handing over already. */
+    boolean handOver(String heir) {
+        return leadership != null && leadership.handOver(heir);
     }
 
     /** A hint only: the pre-vote fails unless a majority has lost the leader too. */

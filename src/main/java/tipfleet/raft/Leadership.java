@@ -45,9 +45,9 @@ final class Leadership {
     }
 
     /** Lets the entry in flight commit, then asks the heir to stand for election. Goes on leading if that fails. */
-    void handOver(String heir) {
+    boolean handOver(String heir) {
         if (handingOver) {
-            return;
+            return false;
         }
         handingOver = true;
         next = () -> {
@@ -59,6 +59,7 @@ final class Leadership {
             });
         };
         advance();
+        return true;
     }
 
     private void advance() {

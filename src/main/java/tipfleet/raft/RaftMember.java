@@ -225,7 +225,11 @@ public final class RaftMember {
         }
         Optional<String> heir =
                 peers.heir(running.term(), suitable, host.pulseThread().nanos());
-        heir.ifPresent(peer -> host.logThread().execute(() -> running.handOver(peer)));
+        heir.ifPresent(peer -> host.logThread().execute(() -> {
+            if (running.handOver(peer)) {
+                LOG.info("handing over to {}; this member reaches {}", peer, status.reach());
+            }
+        }));
         return heir.isPresent();
     }
 

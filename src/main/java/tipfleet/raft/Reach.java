@@ -17,6 +17,11 @@ public record Reach(int readers, boolean writer) {
         return hasMoreReadersThan(other) || (writer && !other.writer && !other.hasMoreReadersThan(this));
     }
 
+    @Override
+    public String toString() {
+        return readers + " readers and " + (writer ? "the writer" : "no writer");
+    }
+
     private boolean hasMoreReadersThan(Reach other) {
         return 20L * readers > 21L * other.readers;
     }

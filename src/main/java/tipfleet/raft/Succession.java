@@ -27,7 +27,7 @@ final class Succession {
         // In a storm of joins the leader, being the busiest, takes its links last.
         boolean gaining = own.reach().readers() > readersBefore;
         readersBefore = own.reach().readers();
-        dwarfed = peers.stream().anyMatch(dwarfs) ? Math.min(dwarfed + 1, HELLOS_DWARFED) : 0;
+        dwarfed = peers.stream().anyMatch(dwarfs) && !gaining ? Math.min(dwarfed + 1, HELLOS_DWARFED) : 0;
         exceeded = peers.stream().anyMatch(exceeds) && !gaining ? Math.min(exceeded + 1, HELLOS_EXCEEDED) : 0;
         if (dwarfed == HELLOS_DWARFED) {
             return dwarfs;

@@ -93,7 +93,7 @@ class AdminIT {
     void theLeaderReportsTheFleetAsMetrics() {
         until(
                 "the metrics show it",
-                () -> fleet.metrics(fleet.leader().url().toString())
+                () -> HollowFleet.metrics(fleet.leader().url().toString())
                         .lines()
                         .toList()
                         .containsAll(List.of(

@@ -7,8 +7,9 @@ import org.junit.jupiter.api.Test;
 
 class AudienceTest {
     private int renewing = 10;
+    private int links = 10;
     private long now;
-    private final Audience audience = new Audience(() -> 10, since -> renewing);
+    private final Audience audience = new Audience(() -> links, since -> renewing);
 
     @Test
     void aLeaderThatMostHaveStoppedRenewingWithDoubtsItselfOnce() {
@@ -43,6 +44,18 @@ class AudienceTest {
             now += SECOND;
             audience.look(true, now);
             assertThat(audience.size()).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void aStormOfJoinsIsNoSignOfBeingCutOff() {
+        pass(true, 2);
+        for (int look = 0; look < 50; look++) {
+            links += look < 20 ? 100 : 0;
+            renewing = links / 3;
+            now += Audience.LOOK_INTERVAL;
+            audience.look(true, now);
+            assertThat(audience.size()).isEqualTo(links);
         }
     }
 

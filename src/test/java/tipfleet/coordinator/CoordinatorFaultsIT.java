@@ -179,7 +179,7 @@ class CoordinatorFaultsIT {
                                 node.url().endsWith(":" + port) && node.role().equals("follower")));
         until(
                 "the replicas and the feed link to it",
-                () -> fleet.metrics("http://127.0.0.1:" + port).contains("tipfleet_coordinator_links 6.0"));
+                () -> HollowFleet.metrics("http://127.0.0.1:" + port).contains("tipfleet_coordinator_links 6.0"));
 
         // The old settings of a node that restarts still name the old address.
         LocalNode restarted = fleet.coordinators().stream()

@@ -112,7 +112,15 @@ final class HollowFleet implements AutoCloseable {
         return api.get(node.url().resolve("/v1/fleet?local=true"), FleetView.class, Duration.ofSeconds(5));
     }
 
-    String metrics(String url) throws IOException {
+    static long count(LocalNode node, String metric) throws IOException {
+        return metrics(node.url().toString())
+                .lines()
+                .filter(line -> line.startsWith(metric + " "))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(metric.length())))
+                .sum();
+    }
+
+    static String metrics(String url) throws IOException {
         try (InputStream body = URI.create(url + "/metrics").toURL().openStream()) {
             return new String(body.readAllBytes(), UTF_8);
         }

@@ -96,15 +96,16 @@ public final class ScaleBenchmark {
         Arrays.sort(lagMillis);
         System.out.printf(
                 "%s: leader %.3f cores, %.1f messages to a replica for each block; registered to served by all: median %d ms, worst %d ms; %s%n",
-                name, cores, (sent() - sentBefore) / (double) (blocks * fleet.replicas.size()), lagMillis[blocks / 2], lagMillis[blocks - 1], aftermath());
+                name,
+                cores,
+                (sent() - sentBefore) / (double) (blocks * fleet.replicas.size()),
+                lagMillis[blocks / 2],
+                lagMillis[blocks - 1],
+                aftermath());
     }
 
     private long sent() throws Exception {
-        return fleet.metrics(fleet.leader().url().toString())
-                .lines()
-                .filter(line -> line.startsWith("tipfleet_coordinator_sent_messages_total"))
-                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
-                .sum();
+        return HollowFleet.count(fleet.leader(), "tipfleet_coordinator_sent_messages_total");
     }
 
     private interface Step {

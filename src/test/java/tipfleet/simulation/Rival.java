@@ -27,7 +27,7 @@ enum Rival {
             new Edit("protocol.replica.Reads", "lease.current() == null &&", "false &&")),
     /** Cut at F, but give everyone a full lease again and start over if someone is late. */
     ABORT(handover(
-            "lead = Math.min(MAX_HANDOVER_LEAD, 2 * lead); schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);",
+            "lead = Math.max(lead, Math.min(USUAL_LONGEST_LEAD, 2 * lead)); schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);",
             "resume(now); phase = Phase.CUTTING; schedule(now + lead, now);"));
 
     @SuppressWarnings("ImmutableEnumChecker")

@@ -93,6 +93,9 @@ final class Grants {
         advance(now);
         covered.forEach((member, renewal) -> {
             member.confirmed = renewal;
+            if (hasNoNews(member, renewal, now)) {
+                return;
+            }
             ChainUpdate update = log.eventsSince(member.chainVersion);
             boolean needsCopy =
                     update == null && member.chainVersion != log.chain().version();
@@ -103,6 +106,22 @@ final class Grants {
     /** Tells a replica of a change without being asked, if it has had a renewal confirmed in this term. */
     void push(Member member, long now) {
         send(member, log.eventsSince(member.chainVersion), now);
+    }
+
+    /**
+     * Its lease already runs to the cap, and whatever ends the handover is pushed. This spares the answers to a whole
+     * fleet's acknowledgements, just when the leader is busiest.
+     */
+    private boolean hasNoNews(Member member, ToReplica.Receipt renewal, long now) {
+        return cap > now
+                && member.lease.end() == cap
+                && member.isLoggedAsServing()
+                && member.chainVersion == log.chain().version()
+                && !isNearlySilent(member, renewal);
+    }
+
+    private static boolean isNearlySilent(Member member, ToReplica.Receipt renewal) {
+        return renewal.arrivedAt() - member.heardStamp > NEARLY_SILENT;
     }
 
     private void send(Member member, @Nullable ChainUpdate update, long now) {
@@ -126,7 +145,7 @@ final class Grants {
                 notBefore,
                 exactStart,
                 until,
-                cut || renewal.arrivedAt() - member.heardStamp > NEARLY_SILENT,
+                cut || isNearlySilent(member, renewal),
                 log.chain().version(),
                 update));
     }

@@ -28,6 +28,8 @@ final class Handover {
 
     private static final long SENDING_ONE_GRANT = 20_000;
 
+    private static final long USUAL_LONGEST_LEAD = MAX_HANDOVER_LEAD / 2;
+
     private enum Phase {
         IDLE,
         CUTTING,
@@ -64,16 +66,16 @@ final class Handover {
     void advance(Registered next, long now) {
         if (phase == Phase.IDLE) {
             phase = Phase.CUTTING;
-            reserve = Math.min(
-                    MAX_HANDOVER_LEAD / 2,
-                    BASE_RESERVE + 2 * recentCommitNanos + fleet.members().size() * SENDING_ONE_GRANT);
-            lead = 2 * reserve;
+            long broadcast = Math.min(MAX_HANDOVER_LEAD / 4, fleet.members().size() * SENDING_ONE_GRANT);
+            reserve = Math.min(USUAL_LONGEST_LEAD / 2, BASE_RESERVE + 2 * recentCommitNanos + broadcast);
+            // The cuts must go out and their acknowledgements come in, or a slide adds to the load that delayed them.
+            lead = reserve + Math.max(reserve, 3 * broadcast);
             // With no lease running, as in a fleet that only confirms, there is nothing to schedule.
             schedule(lastLeaseEnd() <= now ? now : now + lead, now);
         } else if (now >= nextDeadline()) {
             // Each slide costs a message to everyone, so they get longer.
             slides++;
-            lead = Math.min(MAX_HANDOVER_LEAD, 2 * lead);
+            lead = Math.max(lead, Math.min(USUAL_LONGEST_LEAD, 2 * lead));
             schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);
         }
         if (phase == Phase.CUTTING && owing.isEmpty() && log.unknownLeasesEnd() <= switchAt) {
