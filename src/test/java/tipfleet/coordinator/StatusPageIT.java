@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chaos.Sandbox;
 import tipfleet.protocol.ReplicaState;
 
 /** Needs {@code chromium}. With {@code -Dstatus.replicas=1000 -Dstatus.screenshot=FILE} it makes the docs' picture. */
@@ -77,11 +78,9 @@ class StatusPageIT {
     private static String open(String fragment) throws Exception {
         Path scratch = Files.createTempDirectory(folder, "browser");
         String picture = fragment.endsWith("wrong") ? null : System.getProperty("status.screenshot");
-        Process browser = new ProcessBuilder(
+        ProcessBuilder chromium = new ProcessBuilder(
                         "chromium",
                         "--headless",
-                        // Containers run tests as root, which Chromium's sandbox refuses.
-                        "--no-sandbox",
                         "--disable-background-networking",
                         "--disable-component-update",
                         "--no-proxy-server",
@@ -93,8 +92,12 @@ class StatusPageIT {
                         "--dump-dom",
                         fleet.followers().getFirst().url() + "/" + fragment)
                 .redirectOutput(scratch.resolve("page.html").toFile())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
+        if (Sandbox.isRoot()) {
+            // Containers run tests as root, which Chromium's sandbox refuses.
+            chromium.command().add(1, "--no-sandbox");
+        }
+        Process browser = chromium.start();
         try {
             assertThat(browser.waitFor(90, TimeUnit.SECONDS))
                     .as("the browser finishes")
