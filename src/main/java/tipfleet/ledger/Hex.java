@@ -1,9 +1,17 @@
 package tipfleet.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 
 /** The ledger's text form of bytes: {@code 0x}, then hex digits. Read in either case, written in lower case. */
 public final class Hex {
+    /** The value of each Latin-1 character as a hex digit, or -1. */
+    private static final int[] DIGITS = IntStream.range(0, 256)
+            .map(character -> HexFormat.isHexDigit(character) ? HexFormat.fromHexDigit(character) : -1)
+            .toArray();
+
     private Hex() {}
 
     public static String format(byte[] bytes) {
@@ -15,8 +23,19 @@ public final class Hex {
         if (!hasPrefix(text) || text.length() % 2 != 0) {
             throw new IllegalArgumentException("expected 0x and an even number of hex digits");
         }
-        requireDigits(text);
-        return HexFormat.of().parseHex(text, 2, text.length());
+        // A block is 35 MB of hex. One pass with no calls is quick even before the optimising compiler has seen it.
+        byte[] ascii = text.toString().getBytes(ISO_8859_1);
+        byte[] bytes = new byte[ascii.length / 2 - 1];
+        int faults = ascii.length == text.length() ? 0 : -1; // A surrogate pair becomes one byte.
+        for (int i = 0; i < bytes.length; i++) {
+            int value = DIGITS[ascii[2 * i + 2] & 0xFF] << 4 | DIGITS[ascii[2 * i + 3] & 0xFF];
+            faults |= value;
+            bytes[i] = (byte) value;
+        }
+        if (faults < 0) {
+            throw new IllegalArgumentException("character " + (firstFault(text) + 1) + " is not a hex digit");
+        }
+        return bytes;
     }
 
     /** Parses exactly {@code length} bytes. */
@@ -31,11 +50,11 @@ public final class Hex {
         return text.length() >= 2 && text.charAt(0) == '0' && (text.charAt(1) == 'x' || text.charAt(1) == 'X');
     }
 
-    private static void requireDigits(CharSequence text) {
-        for (int i = 2; i < text.length(); i++) {
-            if (!HexFormat.isHexDigit(text.charAt(i))) {
-                throw new IllegalArgumentException("character " + (i + 1) + " is not a hex digit");
-            }
+    private static int firstFault(CharSequence text) {
+        int at = 2;
+        while (HexFormat.isHexDigit(text.charAt(at))) {
+            at++;
         }
+        return at;
     }
 }

@@ -35,6 +35,13 @@ class TextFormsTest {
         }
     }
 
+    @Example
+    void aCharacterOfTwoCharsIsNoPairOfHexDigits() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Hex.parse("0xab" + Character.toString(0x1F600)))
+                .withMessage("character 5 is not a hex digit");
+    }
+
     @Property(seed = "3")
     void keysSortAsTheirBytesDo(@ForAll @Size(32) byte[] a, @ForAll @IntRange(max = 19) int at, @ForAll byte changed) {
         byte[] b = a.clone();

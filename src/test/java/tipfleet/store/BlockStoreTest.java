@@ -254,6 +254,18 @@ class BlockStoreTest {
         }
     }
 
+    @Test
+    void rocksDbNeitherRewritesTheBaseOnATimerNorDeletesTablesOnAReadersThread() throws IOException {
+        Path inEffect = StoreFolder.list(StoreFolder.in(data).base()).stream()
+                .filter(file -> file.getFileName().toString().startsWith("OPTIONS-"))
+                .toList()
+                .getLast();
+
+        assertThat(Files.readAllLines(inEffect))
+                .map(String::strip)
+                .contains("ttl=0", "periodic_compaction_seconds=0", "avoid_unnecessary_blocking_io=true");
+    }
+
     private static Block emptied(Block block) {
         return new Block(block.height(), block.hash(), block.parent(), 0, List.of(), List.of(), Bytes.EMPTY);
     }
