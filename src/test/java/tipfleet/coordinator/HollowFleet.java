@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ServerSocket;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import org.HdrHistogram.Recorder;
 import org.awaitility.core.ConditionFactory;
@@ -41,12 +44,17 @@ import tipfleet.protocol.message.ToFeed;
 
 /** Real coordinator processes, with hollow replicas and a hollow feed in this JVM. */
 final class HollowFleet implements AutoCloseable {
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
+
     final LocalFleet local;
     final Seats seats;
     final ApiClient api;
     final AdminClient admin;
     final List<HollowReplica> replicas = new CopyOnWriteArrayList<>();
     final Recorder gaps = new Recorder(3);
+
+    /** How late the hollow replicas' own threads run. Gaps of that length are not the coordinator's doing. */
+    final LongAccumulator latenessNanos = new LongAccumulator(Math::max, 0);
 
     /** When the feed last heard a node say that it leads. */
     volatile long announcedNanos;
@@ -69,6 +77,7 @@ final class HollowFleet implements AutoCloseable {
         api = network.apiClient();
         admin = new AdminClient(api, coordinators().stream().map(LocalNode::url).toList());
         loops = Transport.eventLoops("hollow", threads);
+        loops.forEach(this::watchLateness);
         feed = CoordinatorLinks.ofFeed(network, loops.next(), seats, this::toFeed, link -> {});
     }
 
@@ -208,6 +217,17 @@ final class HollowFleet implements AutoCloseable {
         api.close();
         coordinators().stream().filter(LocalNode::isAlive).forEach(LocalNode::kill);
         local.close();
+    }
+
+    private void watchLateness(EventExecutor loop) {
+        long dueNanos = System.nanoTime() + WATCH_INTERVAL.toNanos();
+        loop.schedule(
+                () -> {
+                    latenessNanos.accumulate(System.nanoTime() - dueNanos);
+                    watchLateness(loop);
+                },
+                WATCH_INTERVAL.toNanos(),
+                TimeUnit.NANOSECONDS);
     }
 
     private void toFeed(Outbox<FromFeed> link, ToFeed message) {

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.HdrHistogram.Histogram;
 import tipfleet.fleet.FleetSettings;
@@ -28,7 +31,7 @@ public final class PausedReplicaBenchmark {
     private final LocalFleet fleet;
     private final ApiClient api;
     private final Histogram waitMicros = new Histogram(3);
-    private long failures;
+    private final Map<String, Integer> failures = new TreeMap<>();
 
     private PausedReplicaBenchmark(LocalFleet fleet, ApiClient api) {
         this.fleet = fleet;
@@ -53,13 +56,13 @@ public final class PausedReplicaBenchmark {
         List<LocalNode> others = replicas.subList(1, replicas.size());
         read(others, Duration.ofSeconds(30));
         waitMicros.reset();
-        failures = 0;
+        failures.clear();
         read(others, PAUSE.multipliedBy(trials));
         report("nobody paused");
 
         int heldUp = 0;
         for (int trial = 0; trial < trials; trial++) {
-            HollowFleet.until("it serves", () -> answers(victim));
+            HollowFleet.until("it serves", () -> failure(victim).isEmpty());
             Thread.sleep(ThreadLocalRandom.current().nextInt(1_000, 1_250));
             long slidesBefore = slides();
             victim.pause();
@@ -74,18 +77,20 @@ public final class PausedReplicaBenchmark {
         for (long end = System.nanoTime() + length.toNanos(); System.nanoTime() < end; ) {
             for (LocalNode replica : replicas) {
                 long start = System.nanoTime();
-                failures += answers(replica) ? 0 : 1;
+                failure(replica).ifPresent(code -> failures.merge(code, 1, Integer::sum));
                 waitMicros.recordValue((System.nanoTime() - start) / 1_000);
             }
         }
     }
 
-    private boolean answers(LocalNode replica) throws InterruptedException {
+    private Optional<String> failure(LocalNode replica) throws InterruptedException {
         try {
             api.get(replica.url().resolve("/v1/tip"), JsonNode.class, PATIENCE);
-            return true;
-        } catch (IOException | ApiException e) {
-            return false;
+            return Optional.empty();
+        } catch (ApiException e) {
+            return Optional.of(e.code());
+        } catch (IOException e) {
+            return Optional.of("no answer");
         }
     }
 
@@ -99,9 +104,9 @@ public final class PausedReplicaBenchmark {
 
     private void report(String what) {
         System.out.printf(
-                "%s: %d reads, %d failed, longest wait %.1f ms%n",
+                "%s: %d reads, failed: %s, longest wait %.1f ms%n",
                 what, waitMicros.getTotalCount(), failures, waitMicros.getMaxValue() / 1e3);
         waitMicros.reset();
-        failures = 0;
+        failures.clear();
     }
 }

@@ -122,12 +122,13 @@ public final class ScaleBenchmark {
     private String aftermath() throws Exception {
         Histogram gaps = fleet.gaps.getIntervalHistogram();
         var view = fleet.admin.fleet();
-        return "%d gaps in leases, median %.1f ms, p99 %.1f ms, longest %.1f ms; %d serving, term %d"
+        return "%d gaps in leases, median %.1f ms, p99 %.1f ms, longest %.1f ms; replicas up to %d ms late; %d serving, term %d"
                 .formatted(
                         gaps.getTotalCount(),
                         gaps.getValueAtPercentile(50) / 1e6,
                         gaps.getValueAtPercentile(99) / 1e6,
                         gaps.getMaxValue() / 1e6,
+                        fleet.latenessNanos.getThenReset() / 1_000_000,
                         view.count(ReplicaState.SERVING),
                         view.coordinators().stream()
                                 .mapToInt(node -> node.term())
