@@ -90,6 +90,16 @@ final class Gate implements TipGate {
         return before != reason;
     }
 
+    /**
+     * The tip before this epoch is answered from until the handover takes effect. Its snapshot is kept, because merging
+     * starts now, and the store cannot make it again after that.
+     */
+    void epochCommitted(long epoch) {
+        if (latest != null && latest.tip().epoch() != epoch - 1) {
+            releaseLatest();
+        }
+    }
+
     /** Lets go of the kept snapshot, because the tip has moved on or the store has changed under it. */
     void releaseLatest() {
         if (latest != null) {

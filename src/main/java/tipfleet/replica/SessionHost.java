@@ -103,7 +103,7 @@ final class SessionHost {
         public void chainChanged(Chain chain) {
             if (chain.epoch() != chainEpoch) {
                 chainEpoch = chain.epoch();
-                gate.releaseLatest();
+                gate.epochCommitted(chainEpoch);
                 listener.tipChanged();
             }
             listener.chainChanged(chain);
