@@ -38,6 +38,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     volatile boolean losesAnswers;
 
     private final Resources resources = new Resources();
+    private final EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
     private final Peer replica;
     private List<Settled> settled = List.of();
     private Chain chain = Chain.EMPTY;
@@ -45,7 +46,6 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     private long term = 1;
 
     FakeCoordinator(Network network) {
-        EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
         resources.add(() -> Transport.stop(loop));
         Endpoint links = resources
                 .add(network.listen(loop, 0, List.of(CoordinatorLinks.FEED_SERVICE.handledBy(this))))
@@ -127,7 +127,9 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         chain = chain.apply(event);
     }
 
+    /** Always through the loop's queue: what the loop sent directly could overtake what the test's thread had sent. */
     private void send(ToFeed message) {
-        feed.send(new ForFeed(message, List.of()));
+        Link<ForFeed> link = feed;
+        loop.execute(() -> link.send(new ForFeed(message, List.of())));
     }
 }

@@ -32,6 +32,7 @@ import tipfleet.ledger.Block;
 import tipfleet.ledger.Bytes;
 import tipfleet.ledger.Hash;
 import tipfleet.net.ApiClient;
+import tipfleet.net.ApiException;
 import tipfleet.net.Credentials;
 import tipfleet.net.Network;
 import tipfleet.net.Ports;
@@ -216,6 +217,11 @@ class FeedNodeTest {
         feed = FeedNode.start(new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES), network);
         url = api.uri(network.advertised(port), "");
         client = new FeedClient(api, url, Duration.ZERO);
+        await("the feed has the chain")
+                .atMost(EVENTUALLY)
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptionsInstanceOf(ApiException.class)
+                .until(() -> api.get(url.resolve("/health/ready"), Map.class, EVENTUALLY), _ -> true);
     }
 
     private List<Block> serve(int count) throws Exception {
