@@ -33,12 +33,14 @@ final class ChunkScheduler<S, B> {
     private static final int LATE_FACTOR = 3;
 
     private final RandomGenerator random;
+    private final Headroom headroom;
     private final Map<B, Wanted> wanted = new LinkedHashMap<>();
     private final Map<S, Supplier> suppliers = new LinkedHashMap<>();
     private long usualDelayNanos = MIN_LATE_NANOS / LATE_FACTOR;
 
-    ChunkScheduler(RandomGenerator random) {
+    ChunkScheduler(RandomGenerator random, Headroom headroom) {
         this.random = random;
+        this.headroom = headroom;
     }
 
     /** Starts on a block. Blocks of one urgency have priority in the order of these calls. */
@@ -109,6 +111,7 @@ final class ChunkScheduler<S, B> {
         List<Supplier> quickestFirst = new ArrayList<>(suppliers.values());
         quickestFirst.sort(Comparator.comparingLong(supplier -> supplier.pace.delayNanos()));
         List<Request<S, B>> requests = new ArrayList<>();
+        int missing = missingLiveChunks();
         for (Urgency urgency : Urgency.values()) {
             for (Supplier supplier : quickestFirst) {
                 int room = supplier.room(urgency);
@@ -116,7 +119,7 @@ final class ChunkScheduler<S, B> {
                     Wanted state = entry.getValue();
                     for (; room > 0 && state.urgency == urgency; room--) {
                         int chunk = choose(supplier.source, state, nowNanos);
-                        if (chunk < 0) {
+                        if (chunk < 0 || (urgency == Urgency.LIVE && !headroom.tryAsk(missing, nowNanos))) {
                             break;
                         }
                         requests.add(ask(supplier, entry.getKey(), state, chunk, nowNanos));
@@ -125,6 +128,14 @@ final class ChunkScheduler<S, B> {
             }
         }
         return requests;
+    }
+
+    private int missingLiveChunks() {
+        int missing = 0;
+        for (Wanted state : wanted.values()) {
+            missing += state.urgency == Urgency.LIVE ? state.missing.cardinality() : 0;
+        }
+        return missing;
     }
 
     /** Whether any source offers a chunk that is still missing. */

@@ -23,8 +23,8 @@ import tipfleet.net.Dialer;
 final class Downloads implements Connection.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Downloads.class);
 
-    /** How often to look for late chunks while a block is wanted. */
-    static final Duration TICK = Duration.ofMillis(10);
+    /** How often to look for late chunks, paced ones and stalls while a block is wanted. */
+    static final Duration TICK = Duration.ofMillis(5);
 
     /** An old block is asked of one source, since each would hash the whole file, and of one more after each wait. */
     private static final Duration NEXT_SOURCE_AFTER = Duration.ofMillis(250);
@@ -35,7 +35,8 @@ final class Downloads implements Connection.Handler {
     private final Uploads uploads;
     private final RelayMetrics metrics;
     private final SourceLinks links;
-    private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom());
+    private final Headroom headroom = new Headroom(System.nanoTime());
+    private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom(), headroom);
     private final Map<Hash, Download> downloads = new LinkedHashMap<>();
     private final Runnable requestSoon;
     private boolean ticking;
@@ -171,8 +172,11 @@ final class Downloads implements Connection.Handler {
     private void keepTicking() {
         if (!ticking && !downloads.isEmpty()) {
             ticking = true;
+            long dueNanos = System.nanoTime() + TICK.toNanos();
             loop.after(TICK.toNanos(), () -> {
                 ticking = false;
+                headroom.timerRan(dueNanos, System.nanoTime());
+                metrics.chunkGapSeconds.set(headroom.gapNanos(dueNanos) / 1e9);
                 downloads.values().forEach(this::askMoreIfStuck);
                 request();
                 keepTicking();

@@ -13,6 +13,7 @@ final class RelayMetrics {
     final Counter corruptChunks;
     final Gauge sources;
     final Gauge fetches;
+    final Gauge chunkGapSeconds;
     final Histogram receiveSeconds;
     final Histogram syncSeconds;
 
@@ -23,6 +24,8 @@ final class RelayMetrics {
         corruptChunks = counter(registry, "corrupt_chunks", "Received chunks that failed their digest.");
         sources = gauge(registry, "sources", "Sources that are connected.");
         fetches = gauge(registry, "fetches", "Block files being fetched.");
+        chunkGapSeconds =
+                gauge(registry, "chunk_gap_seconds", "The gap between live chunks; 0 unless this host stalls.");
         receiveSeconds = histogram(registry, "receive_seconds", "From asking for a live block to its last chunk.");
         syncSeconds = histogram(registry, "sync_seconds", "From a live block's last chunk until its file is synced.");
     }

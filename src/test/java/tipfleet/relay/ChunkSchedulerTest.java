@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 import tipfleet.relay.ChunkScheduler.Request;
 
 class ChunkSchedulerTest {
-    private final ChunkScheduler<String, String> scheduler = new ChunkScheduler<>(new SplittableRandom(1));
+    private final ChunkScheduler<String, String> scheduler =
+            new ChunkScheduler<>(new SplittableRandom(1), new Headroom(0));
 
     @Test
     void theOldestLiveBlockGoesFirstAndHistoryCannotFillItsWindow() {

@@ -65,7 +65,7 @@ final class SimulatedMesh {
     }
 
     private void addNode(int node) {
-        schedulers.add(new ChunkScheduler<>(fleet.random.split()));
+        schedulers.add(new ChunkScheduler<>(fleet.random.split(), new Headroom(0)));
         offersByNodeAndBlock.add(new ArrayList<>());
         for (int block = 0; block < fleet.scenario.blocks(); block++) {
             schedulers.get(node).want(block, CHUNKS, Urgency.LIVE);

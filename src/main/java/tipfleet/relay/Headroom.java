@@ -1,0 +1,63 @@
+package tipfleet.relay;
+
+import java.time.Duration;
+
+/**
+ * Slows live blocks on a machine that stalls under them. Pure.
+ *
+ * <p>A block at full speed takes all the processor time that a small machine has. Where a hypervisor or a container
+ * enforces a quota, the whole machine is then stopped for tens of milliseconds at a time, and no thread priority
+ * protects queries from that. So each stall widens the gap between requests for chunks, and the gap closes again while
+ * there is none. A machine that never stalls is never slowed.
+ */
+final class Headroom {
+    /** A timer this late means a stall. A young collection or a query's turn on the core is shorter. */
+    static final long STALL_NANOS = Duration.ofMillis(12).toNanos();
+
+    /** 36 MB/s, or 0.7 s for a full-size block. Stalls that this does not end have another cause. */
+    static final long WIDEST_GAP_NANOS = 3_600_000;
+
+    /** The gap closes slowly at first, to stay near a limit that it has found, and is gone after this long. */
+    static final long RECOVERY_NANOS = Duration.ofSeconds(40).toNanos();
+
+    /** Pacing never makes what is wanted take longer than this, so a fork's burst or a faster ledger gets through. */
+    static final long BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long GAP_FOR_EACH_STALL_NANOS = WIDEST_GAP_NANOS / 4;
+
+    /** Well within a quota's usual period of 100 ms, and enough to make up for a late timer. */
+    private static final long MAX_CREDIT_NANOS = Duration.ofMillis(16).toNanos();
+
+    private long stallNanos;
+    private long gapAtStallNanos;
+    private long paidUntilNanos;
+
+    Headroom(long nowNanos) {
+        stallNanos = nowNanos;
+        paidUntilNanos = nowNanos;
+    }
+
+    /** Tells how punctual a timer was while a block was arriving. */
+    void timerRan(long dueNanos, long nowNanos) {
+        if (nowNanos - dueNanos >= STALL_NANOS) {
+            gapAtStallNanos = Math.min(gapNanos(nowNanos) + GAP_FOR_EACH_STALL_NANOS, WIDEST_GAP_NANOS);
+            stallNanos = nowNanos;
+        }
+    }
+
+    /** Whether a live chunk may be asked for now, when this many are missing. If so, it is counted. */
+    boolean tryAsk(int missingChunks, long nowNanos) {
+        long gapNanos = Math.min(gapNanos(nowNanos), BACKLOG_NANOS / missingChunks);
+        long creditNanos = Math.min(nowNanos - paidUntilNanos, MAX_CREDIT_NANOS);
+        if (creditNanos < gapNanos) {
+            return false;
+        }
+        paidUntilNanos = nowNanos - creditNanos + gapNanos;
+        return true;
+    }
+
+    long gapNanos(long nowNanos) {
+        double recovered = Math.pow((double) (nowNanos - stallNanos) / RECOVERY_NANOS, 2);
+        return (long) Math.max(0, gapAtStallNanos - recovered * WIDEST_GAP_NANOS);
+    }
+}

@@ -1,0 +1,64 @@
+package tipfleet.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static tipfleet.relay.SpreadSimulation.CHUNKS;
+
+import org.junit.jupiter.api.Test;
+
+class HeadroomTest {
+    private static final long TICK_NANOS = Downloads.TICK.toNanos();
+
+    private final Headroom headroom = new Headroom(0);
+    private long nowNanos;
+
+    @Test
+    void aMachineThatNeverStallsIsNeverSlowed() {
+        nowNanos += Headroom.STALL_NANOS - 1;
+        headroom.timerRan(0, nowNanos);
+
+        assertThat(nanosToAskFor(CHUNKS)).isZero();
+    }
+
+    @Test
+    void stallsSlowABlockOnlySoFar() {
+        stall(1);
+        long afterOne = nanosToAskFor(CHUNKS);
+        stall(100);
+
+        assertThat(afterOne).isPositive().isLessThan(CHUNKS * Headroom.WIDEST_GAP_NANOS / 2);
+        assertThat(nanosToAskFor(CHUNKS)).isCloseTo(CHUNKS * Headroom.WIDEST_GAP_NANOS, withinPercentage(5));
+    }
+
+    @Test
+    void aLongBacklogGetsThroughInTime() {
+        stall(100);
+
+        assertThat(nanosToAskFor(20 * CHUNKS)).isLessThanOrEqualTo(Headroom.BACKLOG_NANOS);
+    }
+
+    @Test
+    void fullSpeedReturnsWhenTheStallsEnd() {
+        stall(100);
+        nowNanos += Headroom.RECOVERY_NANOS;
+
+        assertThat(nanosToAskFor(CHUNKS)).isZero();
+    }
+
+    private void stall(int times) {
+        for (int i = 0; i < times; i++) {
+            nowNanos += Headroom.STALL_NANOS;
+            headroom.timerRan(nowNanos - Headroom.STALL_NANOS, nowNanos);
+        }
+    }
+
+    private long nanosToAskFor(int chunks) {
+        long startNanos = nowNanos;
+        for (int asked = 0; asked < chunks; asked++) {
+            while (!headroom.tryAsk(chunks, nowNanos)) {
+                nowNanos += TICK_NANOS;
+            }
+        }
+        return nowNanos - startNanos;
+    }
+}
