@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Endpoint;
 import tipfleet.chain.Tip;
@@ -46,9 +48,9 @@ final class Rehearsal implements AutoCloseable {
     private final InetSocketAddress address;
     private final List<String> queries;
     private final List<PracticeClient> clients = new ArrayList<>();
+    private final AtomicLong epoch = new AtomicLong();
     private int rounds;
     private int asked;
-    private long epoch;
 
     private Rehearsal(Path parent, Resources parts) throws IOException {
         this.parts = parts;
@@ -83,7 +85,8 @@ final class Rehearsal implements AutoCloseable {
     /** Has each client ask once. It throws unless every query is answered. */
     void round() throws IOException {
         if (rounds % ROUNDS_PER_TIP == 0) {
-            loop.execute(() -> gate.permitChanged(null));
+            ReadPermit unusable = unusablePermit();
+            loop.execute(() -> gate.permitChanged(unusable));
             clients.getFirst().send(rounds == 0 ? "/metrics" : "/health/live");
             clients.getFirst().receive();
         }
@@ -108,9 +111,20 @@ final class Rehearsal implements AutoCloseable {
         parts.close();
     }
 
+    /** Begins a handover in each of the ways that a query can meet one. */
+    private @Nullable ReadPermit unusablePermit() {
+        int handover = rounds / ROUNDS_PER_TIP;
+        long moment = handover % 3 == 1 ? Long.MIN_VALUE : Long.MAX_VALUE;
+        return handover % 3 == 0 ? null : new ReadPermit(newTip(), moment, moment);
+    }
+
+    private Tip newTip() {
+        return new Tip(epoch.incrementAndGet(), newest, PracticeLedger.FINAL_HEIGHT);
+    }
+
     /** Ends a handover. It runs on the server's loop, which stands in for the control loop. */
     private void confirm(Consumer<Confirmation> waiting) {
-        Tip tip = new Tip(++epoch, newest, PracticeLedger.FINAL_HEIGHT);
+        Tip tip = newTip();
         gate.permitChanged(new ReadPermit(tip, Long.MIN_VALUE, Long.MAX_VALUE));
         waiting.accept(new Confirmation.Confirmed(tip));
     }
