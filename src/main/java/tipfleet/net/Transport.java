@@ -59,10 +59,13 @@ public final class Transport {
                 .group(loops)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
-                // Netty's default is 16 for each turn of the loop, and a loop with thousands of links turns slowly.
+                // Left alone, epoll accepts one connection for each turn, and a loop with thousands of links turns
+                // slowly.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(256))
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(256))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(initializer(accepted))
                 .bind(address)
