@@ -48,11 +48,8 @@ final class HighestRates {
         mix = wrk.paths("mix", () -> data.mixed(ZIPF));
     }
 
-    void run(Path postgresPrograms) throws Exception {
-        try (Running _ = startNginx();
-                Postgres postgres = new Postgres(
-                        postgresPrograms, rig.folder().resolve("postgres"), rig.core(), wrk.cores(), data)) {
-            postgres.create();
+    void warm(Postgres postgres) throws Exception {
+        try (Running _ = startNginx()) {
             wrk.rate(replica, mix, WARM_UP_SECONDS);
             for (Keys keys : Keys.values()) {
                 besidePostgres("balance, " + keys, () -> data.balance(keys), postgres, Postgres.BALANCE, keys);
@@ -61,7 +58,6 @@ final class HighestRates {
             otherRoutes();
             overload();
             tipCheck();
-            cold(postgres);
         }
     }
 
@@ -169,7 +165,7 @@ final class HighestRates {
     }
 
     /** The first seconds after a restart, with none of the data in memory. */
-    private void cold(Postgres postgres) throws Exception {
+    void cold(Postgres postgres) throws Exception {
         for (boolean history : List.of(false, true)) {
             Path paths = wrk.paths("cold", () -> history ? data.history(UNIFORM) : data.balance(UNIFORM));
             rig.replica().stop();

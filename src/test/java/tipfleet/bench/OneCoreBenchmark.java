@@ -39,6 +39,7 @@ public final class OneCoreBenchmark implements Callable<Integer> {
 
     enum Part {
         RATES,
+        COLD,
         WAITS
     }
 
@@ -57,8 +58,11 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     @Option(names = "--blocks", description = "Blocks to import before measuring.")
     private int blocks = 48;
 
-    @Option(names = "--parts", split = ",", description = "RATES with the ledger still, WAITS while importing.")
-    private Set<Part> parts = Set.of(Part.RATES, Part.WAITS);
+    @Option(
+            names = "--parts",
+            split = ",",
+            description = "RATES and COLD with the ledger still, WAITS while importing.")
+    private Set<Part> parts = Set.of(Part.values());
 
     @Option(names = "--rates", split = ",", description = "The rates of the standard mix in WAITS, in order.")
     private List<Integer> rates = List.of(450, 10_000, 20_000, 100_000);
@@ -90,8 +94,8 @@ public final class OneCoreBenchmark implements Callable<Integer> {
             Dataset data = preload(new FeedClient(api, fleet.feed().url()));
             System.out.printf(
                     "%d blocks on the chain, %,d accounts touched%n", data.chain.size(), data.knownAccounts());
-            if (parts.contains(Part.RATES)) {
-                new HighestRates(rig, data).run(postgres);
+            if (parts.contains(Part.RATES) || parts.contains(Part.COLD)) {
+                besidePostgres(rig, data);
             }
             return !parts.contains(Part.WAITS)
                             || waits(
@@ -100,6 +104,24 @@ public final class OneCoreBenchmark implements Callable<Integer> {
                                     new FeedDestination(api, fleet.feed().url()))
                     ? 0
                     : 1;
+        }
+    }
+
+    private void besidePostgres(Rig rig, Dataset data) throws Exception {
+        HighestRates highest = new HighestRates(rig, data);
+        try (Postgres rival = new Postgres(
+                postgres,
+                rig.folder().resolve("postgres"),
+                rig.core(),
+                rig.wrk().cores(),
+                data)) {
+            rival.create();
+            if (parts.contains(Part.RATES)) {
+                highest.warm(rival);
+            }
+            if (parts.contains(Part.COLD)) {
+                highest.cold(rival);
+            }
         }
     }
 
