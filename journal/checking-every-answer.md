@@ -86,3 +86,23 @@ a core for every 1.7 s that it ran.
 Its first form guessed that the feed had lost its disk whenever the tip stood still, and posted everything again with a
 doubling pause (00a3675). With the tip held on purpose, that is up to 64 full blocks each time. The feed now lists the
 blocks that it lacks, and the publisher posts those alone.
+
+## Making the client cheaper
+
+On real machines a four-core client was 40% busy at 9,400 requests/s, and a million requests/s would need too many of them. A
+profile at 14,000 requests/s, with the record on, showed the kernel's sending at 24%, the model at 12%, Netty's HTTP decoder at
+12% before its aggregator, first touches of fresh heap pages at 9%, and each right answer being parsed a second time for the record.
+
+One thread offered more than it can send, one run each, on a machine shared at a load of 23:
+
+| | µs a request |
+| --- | --- |
+| Before (`72ca673`) | 42 |
+| Headers read in place, right answers not parsed again, a young collection every second (**chosen**, `6ca61f2`) | 26 |
+| The same with the serial collector and huge pages | 26 |
+
+The aim was half, and this misses it. Of what is left, 46% is the kernel and 13% the model's cache misses. Pipelining would cut
+the first, but would also make each request cheaper for the replica than a real client's.
+
+Our first comparison, at a fixed 20,000 requests/s, gave 44 µs for both. A thread with time to spare spends it on sleeping and
+waking for each request, so its share of a core says little about how much more it could do.

@@ -88,3 +88,21 @@ is several loops even on one core, so that reads overlap. One run each, with a r
 | 4 | 14,400 | 24,900/s | 31,600/s | 2.1 ms; 143 ms, with a fork in that window |
 
 The four-loop run came second, so a cache below the virtual machine may have helped it.
+
+### Readers, only while the data is cold
+
+Several loops cost something all the time: four busy threads outweigh the importer nineteen to one, and a cached answer still
+waits behind its own loop's disk read. So we built the other design too. One query in eight asks the kernel whether its thread
+read from disk. Once about a tenth have, queries go to a few low-priority reader threads, and they return to the loop when that stops.
+
+Uniform history pages, 16 blocks, nothing in the page cache, 64 connections. One run each, at a load of about 20:
+
+| | Pages/s in the first 2 s; p99 | In the next 3 s; p99 |
+| --- | --- | --- |
+| One loop | 1,300; 1,290 ms | 3,400; 43 ms |
+| Four loops (one constant) | 4,000; 322 ms | 9,400; 27 ms |
+| One loop and four readers (**chosen**, `e43a085`) | 3,900; 75 ms | 8,900; 18 ms |
+| One loop and eight readers | 4,000; 98 ms | 9,000; 23 ms |
+
+With any overlap the core is full, at about 120 µs a cold page, so more threads gain nothing. Readers match four loops' rate and
+leave the warm path as it was. They were at nice 5 here, and are now at 7, which favours imports.

@@ -51,7 +51,7 @@ take the whole core.
 
 So a refusal is a signal that moves a balancer away, not a way to absorb load. A loop refuses only after four separate
 stretches of 50 ms with requests still waiting, so that a pause or one cold read refuses nobody, and spends at most a tenth
-of its time on it. (The first rule counted long rounds, and is the one that the figures were taken with. A test with
+of its time on it ([now a twentieth](overload.md)). (The first rule counted long rounds, and is the one that the figures were taken with. A test with
 pipelining clients showed that rounds can grow for 11 s before the third begins.) Everything else is answered late, and the connection limit bounds how late. The figures are in
 [docs/one-core.md](../docs/one-core.md).
 

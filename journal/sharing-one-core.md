@@ -60,3 +60,14 @@ two other things:
 - The JIT compiler took 13 to 40% of the core at those same moments, at the queries' priority. Presumably the backlog reaches
   code that the warm-up did not. That is not mended. Warming up on bursts of connections, or lowering the compiler's priority
   after the warm-up, is the next thing to try.
+
+## After lowering the compiler
+
+C2 now runs at nice 10, and the warm-up opens and closes connections ([starting-on-one-core.md](starting-on-one-core.md)). A
+burst of connections was also slow for a reason that we had not guessed: see [overload.md](overload.md).
+
+Before that last fix, on a machine shared at a load of 30, p99 in the worst 10 s was 8.1 and 3.8 ms in two runs at 18,000
+requests/s, and 7.6 and 1,524 ms in two at 20,000. It was also 251 ms in a run at 12,000. At one fixed rate the query thread's share
+of the core wandered between 52 and 83%, presumably with the neighbours. A block in flight leaves it 75%, so a slow spell
+that meets a block starts a backlog. No run on this machine can settle the target; [performance.md](../docs/performance.md) has
+a quiet one.

@@ -172,7 +172,8 @@ final class HighestRates {
             Programs.evict(rig.replica().data());
             rig.startReplica();
             Rig.awaitReady(replica);
-            double ours = wrk.rate(replica, paths, COLD_SECONDS);
+            Wrk.Result result = wrk.run(replica, paths, COLD_SECONDS, Wrk.CONNECTIONS);
+            double ours = result.perSecond() - result.failuresPerSecond();
             postgres.restartCold();
             double theirs = postgres.rate(history ? Postgres.HISTORY : Postgres.BALANCE, UNIFORM, COLD_SECONDS, 16);
             System.out.printf(
