@@ -27,9 +27,9 @@ public final class CoordinatorLinks implements AutoCloseable {
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
     public static final Service<ToCoordinator, ForReplica> REPLICA_SERVICE =
-            Service.of("replica/2", ToCoordinator.class, ForReplica.class, MAX_MESSAGE_BYTES);
+            Service.of("replica/1", ToCoordinator.class, ForReplica.class, MAX_MESSAGE_BYTES);
     public static final Service<FromFeed, ForFeed> FEED_SERVICE =
-            Service.of("feed/2", FromFeed.class, ForFeed.class, MAX_MESSAGE_BYTES);
+            Service.of("feed/1", FromFeed.class, ForFeed.class, MAX_MESSAGE_BYTES);
 
     private record Uplink<U>(Link<U> link) implements Outbox<U> {
         @Override

@@ -28,7 +28,7 @@ import tipfleet.raft.RaftMember;
 final class PeerLinks {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
-    private static final Service<Up, Moves> SERVICE = Service.of("raft/2", Up.class, Moves.class, MAX_MESSAGE_BYTES);
+    private static final Service<Up, Moves> SERVICE = Service.of("raft/1", Up.class, Moves.class, MAX_MESSAGE_BYTES);
 
     sealed interface Up {}
 

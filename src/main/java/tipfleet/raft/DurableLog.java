@@ -21,7 +21,7 @@ import tipfleet.raft.LogImage.Snapshot;
  * snapshot rewrites it, which is what keeps it bounded.
  */
 final class DurableLog {
-    private static final byte[] FORMAT = "tipfleet raft log, version 2".getBytes(UTF_8);
+    private static final byte[] FORMAT = "tipfleet raft log, version 1".getBytes(UTF_8);
     private static final Codec<Change> CODEC = new Codec<>(Change.class);
 
     /** Sets the term and vote, then replaces every entry above {@code keptIndex}. Only the first has a snapshot. */

@@ -89,7 +89,7 @@ class DurableLogTest {
 
     @Test
     void anotherVersionIsRefusedAndNotTakenForDamage() {
-        file.content = Frames.frame("tipfleet raft log, version 3".getBytes(UTF_8));
+        file.content = Frames.frame("tipfleet raft log, version 2".getBytes(UTF_8));
         assertThatThrownBy(() -> open(file)).hasMessageContaining("format");
     }
 

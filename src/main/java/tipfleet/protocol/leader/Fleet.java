@@ -34,6 +34,9 @@ final class Fleet {
     private final Effects effects;
     private final Census census;
     private final Map<String, Member> members = new LinkedHashMap<>();
+    /** Until the others have reported to a new leader, a stuck replica seems to keep up with them. */
+    private final long paceKnownAt;
+
     private long nextSweepAt;
     private long benchings;
 
@@ -43,6 +46,7 @@ final class Fleet {
         this.rosterLog = rosterLog;
         this.effects = effects;
         this.census = new Census(policy);
+        this.paceKnownAt = electedAt + Timing.RENEWAL_INTERVAL;
         this.nextSweepAt = electedAt;
         // An earlier leader granted only what a quorum round before this election covered.
         long inheritedEnd = electedAt + Timing.atMost(Timing.LEASE);
@@ -179,7 +183,8 @@ final class Fleet {
         } else if (member.state == SERVING) {
             return member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
         } else if (member.state == BENCHED && member.holdings != null) {
-            return isFit(member) && (member.probation.isOver(now) || census.mostAreBenched()) ? SERVING : BENCHED;
+            boolean mayReturn = member.probation.isOver(now) && now >= paceKnownAt;
+            return isFit(member) && (mayReturn || census.mostAreBenched()) ? SERVING : BENCHED;
         }
         return isFit(member) ? SERVING : CATCHING_UP;
     }
