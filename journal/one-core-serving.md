@@ -106,3 +106,6 @@ Uniform history pages, 16 blocks, nothing in the page cache, 64 connections. One
 
 With any overlap the core is full, at about 120 µs a cold page, so more threads gain nothing. Readers match four loops' rate and
 leave the warm path as it was. They were at nice 5 here, and are now at 7, which favours imports.
+
+The store then began to preload its newest files at a start. With both, two runs gave 2.0 and 2.5 times PostgreSQL's cold balances, and 4.2 and 4.1
+times its cold history pages. The history was about the size of the preload, so most of that gain is the store's.

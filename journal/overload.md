@@ -37,3 +37,10 @@ guess turned off it passes.
 
 Offered 100,000 requests/s while importing, twelve scrapes on new connections then took 130 to 240 ms. In two runs the replica
 answered 42,400 and 44,400 requests/s and never lost its lease.
+
+## The result is still a miss
+
+`bench/one-core.sh` offers 100,000 requests/s over 5,000 connections. The replica answered 31,400 and 32,700 a second in two runs, against
+12,600 before. But wrk's best rate rose too, to 66,600 and 54,700, so the share kept is 47 and 60%, against 57%. The rate no longer falls as the
+offer rises: it is 32,600 at an offer of 50,000. A request then takes 26 µs and not about 15, and the profile is flat but for waking the
+client. We put it down to cold connections, and did not confirm that. A balancer that caps its connections to each replica would keep the higher rate.

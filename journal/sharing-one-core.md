@@ -71,3 +71,6 @@ requests/s, and 7.6 and 1,524 ms in two at 20,000. It was also 251 ms in a run a
 of the core wandered between 52 and 83%, presumably with the neighbours. A block in flight leaves it 75%, so a slow spell
 that meets a block starts a backlog. No run on this machine can settle the target; [performance.md](../docs/performance.md) has
 a quiet one.
+
+With that fix, and with the relay's and the store's cheaper imports, `bench/one-core.sh` gave 3.5 and 4.5 ms in two runs at 20,000
+requests/s, at the same load.
