@@ -1,12 +1,19 @@
 package tipfleet.replica;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +42,7 @@ final class Rehearsal implements AutoCloseable {
 
     private static final QueryLimits LIMITS = new QueryLimits(100, 1024, 1 << 20, PATIENCE, PATIENCE, PATIENCE);
 
+    private static final String FOLDER_PREFIX = "tipfleet-warm-up";
     private static final int CLIENTS = 8;
     private static final int QUERIES = 2000;
     private static final int ROUNDS_PER_TIP = 50;
@@ -54,8 +62,9 @@ final class Rehearsal implements AutoCloseable {
 
     private Rehearsal(Path parent, Resources parts) throws IOException {
         this.parts = parts;
-        folder = Files.createTempDirectory(parent, "tipfleet-warm-up");
+        folder = Files.createTempDirectory(parent, FOLDER_PREFIX);
         parts.add(() -> Folders.delete(folder));
+        deleteLeftovers(parent, Files.getOwner(folder));
         PracticeLedger ledger = new PracticeLedger();
         BlockStore store = parts.add(BlockStore.open(folder, PracticeLedger.STORE, () -> {}));
         newest = ledger.fill(store);
@@ -109,6 +118,24 @@ final class Rehearsal implements AutoCloseable {
     @Override
     public void close() {
         parts.close();
+    }
+
+    /** A process that is killed in its first seconds leaves its folder. Younger ones may be in use. */
+    private static void deleteLeftovers(Path parent, UserPrincipal user) throws IOException {
+        Instant longAgo = Instant.now().minus(PATIENCE);
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, FOLDER_PREFIX + "*")) {
+            for (Path other : folders) {
+                try {
+                    PosixFileAttributes about = Files.readAttributes(other, PosixFileAttributes.class, NOFOLLOW_LINKS);
+                    if (about.owner().equals(user)
+                            && about.lastModifiedTime().toInstant().isBefore(longAgo)) {
+                        Folders.delete(other);
+                    }
+                } catch (IOException | UncheckedIOException e) {
+                    // Another replica on this host is deleting it.
+                }
+            }
+        }
     }
 
     /** Begins a handover in each of the ways that a query can meet one. */

@@ -3,7 +3,9 @@ package tipfleet.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,19 @@ class WarmUpTest {
         Rehearsal.open(parent).close();
 
         assertThat(parent).isEmptyDirectory();
+    }
+
+    @Test
+    void folderOfALongDeadRehearsalIsDeletedAndNoOther(@TempDir Path parent) throws IOException {
+        Path dead = Files.createDirectory(parent.resolve("tipfleet-warm-up1"));
+        Path running = Files.createDirectory(parent.resolve("tipfleet-warm-up2"));
+        Path unrelated = Files.createDirectory(parent.resolve("tipfleet-bench-3"));
+        Files.setLastModifiedTime(dead, FileTime.fromMillis(0));
+        Files.setLastModifiedTime(unrelated, FileTime.fromMillis(0));
+
+        Rehearsal.open(parent).close();
+
+        assertThat(parent.toFile().listFiles()).containsExactlyInAnyOrder(running.toFile(), unrelated.toFile());
     }
 
     @Test
