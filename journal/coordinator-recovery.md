@@ -43,7 +43,7 @@ and `tipfleet members write-off` is the operator's word to go on. One wiped disk
 operator: the wiped member recovers from the other two, and then vouches for them.
 
 What remains: two disks that are *old* at the same time cannot be told from good ones. Three members can then lose commits.
-Five lose none if all answer within the 2 s. The replicas' epoch guard is the second line.
+Five lose none if all answer within the 2 s. The replicas are the second line: see [tips-from-replicas.md](tips-from-replicas.md).
 
 ## Replacing a machine without changing the membership
 
@@ -54,6 +54,19 @@ dialling a seat's address: the newcomer recovers only once a majority talks to i
 
 The cost: a cluster cannot grow from three to five. The data folder's label names the seats, and a node with other seats
 refuses to start.
+
+## A full disk
+
+A node used to exit when a write failed, since after a failed fsync nobody knows what the file holds. That is safe, but `up`
+restarts nothing, a supervisor would loop, and a node that is down cannot say why. It also cannot vouch for a peer, so in a
+cluster of three one full disk and one restart meant no quorum.
+
+Retrying the write in place was rejected: MicroRaft stops for good after some failed flushes and carries on after others.
+Recovery already assumes that a disk has forgotten its promises. So the member drops its MicroRaft node, reads the file again
+and goes back to recovery, which ends in writing the whole log to a new file. That write is also the test for room, and as it
+needs more than an append does, a nearly full disk does not flap. With a real full tmpfs, under `tipfleet chaos`, one leader
+and then two nodes at once stepped aside and returned with no promise broken. `RandomFaultsTest` now fills disks too, with torn
+appends: 500 seeds at each size lost nothing.
 
 ## Evidence
 

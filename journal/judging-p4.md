@@ -50,3 +50,7 @@ stalls a replica, slows another, fails the leader seven times in ten, and sends 
 In both of those two, a second replica fell behind on a new branch and used up a grace of its own, which P4 gives it. The
 trial now allows 5 s where the slow replica was benched, and 3 s otherwise. The old rule is a planted bug, caught in 24 of
 5,000 seeds. The price is that a tip which was already late has less patience left, so payments can blink out sooner.
+
+After other changes had shifted the random draws, one seed of 20,000 reached 3.1 s another way. The leader failed as its
+patience ended. Its successor readmitted the stuck replica, which seemed to keep up while nobody else had reported, and spent
+another grace on it. A new leader now readmits nobody for one renewal interval, and 40,000 seeds pass.

@@ -74,6 +74,18 @@ class OldDisksTest {
     }
 
     @Test
+    void aClusterThatIsCreatedAgainGetsItsWholeChain() {
+        start(3, ReadMode.LEASE, 1);
+        BlockInfo last = world.publish(25).getLast();
+        backup = 0;
+
+        restoreCoordinators();
+
+        world.awaitCalm(10 * SECOND);
+        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
+    }
+
+    @Test
     void aLoneReplicaServesOnceTheOthersHaveHadTheirTime() {
         start(5, ReadMode.LEASE, 1);
         world.replicas.subList(1, 5).forEach(faults::kill);
