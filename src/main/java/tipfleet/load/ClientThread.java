@@ -53,10 +53,13 @@ final class ClientThread {
         queries = new QueryMaker(workload, ledger.model(), random.split());
         tallies = new Tallies(times.firstMicros() / Tally.MICROS_PER_SECOND, seconds);
         exchanges = new Exchanges(settings.patience());
+        int allTargets = settings.threads() * settings.replicas().size();
         var response = new Response();
         targets = settings.replicas().stream()
                 .map(url -> new Target(
-                        url, target -> new Connection(target, loop, response, finished::completeExceptionally)))
+                        url,
+                        allTargets,
+                        target -> new Connection(target, loop, response, finished::completeExceptionally)))
                 .toList();
         balancer = new Balancer(targets, exchanges, random.split());
         judge = new Judge(ledger, queries, tallies, record);

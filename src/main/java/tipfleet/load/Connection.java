@@ -2,6 +2,7 @@ package tipfleet.load;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -27,11 +28,14 @@ final class Connection extends ByteToMessageDecoder {
         this.target = target;
         this.bugs = bugs;
         this.response = response;
-        channel = Transport.client(loop, created -> created.pipeline().addLast(this))
-                .connect(target.address())
-                .channel();
+        ChannelFuture connecting = Transport.client(
+                        loop, created -> created.pipeline().addLast(this))
+                .connect(target.address());
+        channel = connecting.channel();
+        // With no descriptor to be had, the channel is a stand-in that never opens, and so never closes.
+        ChannelFuture ended = connecting.cause() == null ? channel.closeFuture() : connecting;
         // Deferred, so that a connection which fails at once does not end its exchange inside the caller.
-        channel.closeFuture().addListener(closed -> loop.execute(this::closed));
+        ended.addListener(_ -> loop.execute(this::closed));
     }
 
     void send(Exchange exchange) {
@@ -45,7 +49,9 @@ final class Connection extends ByteToMessageDecoder {
     void abandon(Exchange exchange, long nowMicros) {
         if (exchange.equals(current)) {
             current = null;
-            channel.close();
+            if (channel.isRegistered()) {
+                channel.close();
+            }
             exchange.end(Reply.None.TIMED_OUT, nowMicros);
         }
     }

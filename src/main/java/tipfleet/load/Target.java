@@ -2,6 +2,8 @@ package tipfleet.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
@@ -14,14 +16,17 @@ import tipfleet.node.SetupException;
 
 /** One replica as one client thread sees it, with that thread's connections to it. */
 final class Target {
-    /** Beyond this, requests wait in the client, as they would in a balancer. Their wait counts all the same. */
     private static final int MAX_CONNECTIONS = 1024;
-
+    private static final long DESCRIPTORS =
+            ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
     private static final int HTTP_PORT = 80;
 
     private final String url;
     private final InetSocketAddress address;
     private final byte[] requestEnding;
+    /** Beyond this, requests wait in the client, as they would in a balancer. Their wait counts all the same. */
+    private final int maxOutstanding;
+
     private final Function<Target, Connection> connector;
     private final Set<Connection> open = new LinkedHashSet<>();
     private final Deque<Connection> idle = new ArrayDeque<>();
@@ -31,7 +36,10 @@ final class Target {
     long heardMicros;
     long probedMicros;
 
-    Target(URI url, Function<Target, Connection> connector) {
+    /** It keeps to its share of three quarters of the process's descriptors, among that many {@code targets} in all. */
+    Target(URI url, int targets, Function<Target, Connection> connector) {
+        // One more connection may be carrying a health check.
+        maxOutstanding = Math.clamp(DESCRIPTORS / 4 * 3 / targets - 1, 1, MAX_CONNECTIONS);
         this.url = url.toString();
         this.connector = connector;
         address = new InetSocketAddress(url.getHost(), url.getPort() < 0 ? HTTP_PORT : url.getPort());
@@ -58,7 +66,7 @@ final class Target {
     }
 
     boolean hasRoom() {
-        return outstanding() < MAX_CONNECTIONS;
+        return outstanding() < maxOutstanding;
     }
 
     void send(Exchange exchange) {
