@@ -87,3 +87,56 @@ Anonymous memory outside the heap reached 595 MB in the first long run, and 830 
 process, with a 256 MiB cache. We took that to be memory freed in one `malloc` arena and not reused by another, and ran
 the second with `-XX:TrimNativeHeapInterval`. That run levelled off at 450 to 470 MB, and reached 520 MB after reopening. The batches
 changed too, so the gain cannot be credited to the flag alone.
+
+## Fewer entries and fewer rewrites
+
+On a real one-core host, merging and compacting took too much of the core. A profile of the compaction thread was flat:
+no address had over 5% of it. RocksDB costs about the same for each entry at each rewrite, whatever the entry's size, so
+only the two counts are left to cut.
+
+| Change | Why |
+| --- | --- |
+| Batches of about 28 blocks, not 7 | Saves most of a rewrite, and more accounts repeat within a batch. |
+| One history entry spans the blocks of a batch | An account had an entry for each block that it was in. |
+| `DirectSlice`s, made once, in place of buffers | The source shows the buffer form calling back into the JVM for each key and value. |
+| A merge goes a step further with each settled entry | A batch is now 1.3 to 2 CPU s. At a ninth of a slow, saturated core, enough blocks would pile up behind it to stop the imports. |
+
+They were built together (65659c9), so we cannot say what each gave. Each pair below is one run of each. The machine's
+speed differed twofold between the pairs; encoding, which did not change, shows that it was the same within each.
+
+| CPU | Before, 300 blocks | After | Before, 1,000 blocks | After |
+| --- | --- | --- | --- | --- |
+| Encoding, p50, ms | 202 | 218 | 100 | 95 |
+| Merging, ms a block | 101 | 69 | 66 | 48 |
+| Compacting, ms a block | 100 | 50 | 125 | 68 |
+| **Both** | **202** | **119** | **192** | **116** |
+| Balance, Zipf, µs | 5.7 | 4.0 | 3.8 | 4.0 |
+| Balance, uniform, µs | 10.5 | 8.0 | 6.3 | 11.9 |
+| Absent transaction, µs | 12.3 | 6.5 | 7.9 | 12.6 |
+| History page, Zipf, µs | 34 | 32 | | |
+| Opening the store, ms | 31 | 125 | 39 | 120 |
+
+That is two fifths less. The reads that reach the base go both ways, with the number of sorted runs at the moment that a
+run ends: at 1,000 blocks the old code had just compacted into about two, and the new had about five. We did not measure
+them averaged over a cycle. Opening is slower because more blocks are outside the base, and each has an index to load.
+
+Putting an account's state into its history entry would save a third of the entries again, but a balance would become a
+seek into every run that has the account, where a look-up stops at the first. It was not built.
+
+## Without RocksDB
+
+We use little of RocksDB: ingestion, compaction, look-ups and seeks. A prototype (65e4802) replaced it with immutable
+runs of checksummed 1 KiB pages, merged by copying bytes, with mapped filters and no cache or threads. It passed the
+store's model and damage tests.
+
+| 150 blocks, batches of 7, one run each | RocksDB | Prototype |
+| --- | --- | --- |
+| Merging, ms a block | 110 | 41 |
+| One rewrite, ms a block, roughly | 115 | 27 |
+| Balance, uniform, µs | 8.8 | 3.3 |
+| Absent transaction, µs | 9.0 | 2.5 |
+| History page, Zipf, µs | 35 | 20 |
+| Anonymous memory outside the heap after the reads, MB | 414 | 133 |
+
+It won on every figure, and we did not take it. It is a storage engine of our own that has met no power loss, full disk
+or fault run, in place of one that is widely used. If importing has to get cheaper still, this is where the rest is.

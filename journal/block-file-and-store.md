@@ -55,6 +55,23 @@ in the middle of anything. With one native call after the copy, inside the `try`
 Open files have no reference counts. Any of them may be closed at any moment, and the reader opens it again. That one
 rule handles eviction, repair in place, and a channel closed by another thread's interrupt.
 
+## Cold history pages
+
+A page's transactions lie in different files, and each was a wait for the disk of its own. Now the page finds all its
+places first. If one read takes over 30 µs, it asks the kernel for all the rest (`posix_fadvise`), and so waits about
+once more. A warm page pays only for reading the clock. And after a start, the store asks for its newest gigabyte of
+blocks whole.
+
+| 2,000 distinct Zipf accounts, 10.5 items a page, 300 blocks, page cache emptied, one thread | Elapsed µs a page |
+| --- | --- |
+| Before | 1,307 |
+| Asking together (and the larger batches) | 868, 803, 678 |
+| Preloading the newest blocks, not asking together | 427 |
+| Both | 246, 307 |
+
+The disk was virtual and shared, and each figure is one run. What remains is the index: one page for each unmerged block
+or sorted run that has the account, read one after another.
+
 ## The base is only a cache
 
 The truth is the block files and a log of 138-byte records. RocksDB holds nothing that they do not.

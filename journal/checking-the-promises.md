@@ -91,7 +91,7 @@ every few minutes in such a run, so it cannot show a slow leak.
 **A held tip.** Two of three replicas were stalled for 10 minutes, with 5 MB blocks every 2 s and `--retained-bytes 200MB`: a
 fifth of full scale. The feed pushed back after 135 s, at 64 blocks ahead. From the third minute on, each replica's disk
 stayed at 114 MB and its anonymous memory between 360 and 383 MiB, and the feed's disk under 470 MB. No request failed.
-The tip caught up within 2 s of the stall's end.
+The tip caught up within 2 s of the stall's end. `level-memory.md` has the run at full size.
 
 **Full-size blocks.** One minute with 25 MB every 2 s and 3 replicas, through a replica's and then the leader's power loss, a
 stall, a wipe and a power loss of everything, showed no violation; the fleet served 11 s after its last node started. It

@@ -63,6 +63,21 @@ with C1 only cut the first block from 5 or 6 s of CPU to 3.3 s, and doubled the 
 On one pinned core, a post takes 0.9 s at the median once warm. **The first two after a start miss the target**, at 4.0 and
 2.7 s, because the compiler shares the core.
 
+We came back to that. Even with less inlining, the two compilers have 46% of the core in the first block, and the
+interpreter 15%.
+
+| Parsing and encoding alone, one core, one run each, s | First | Second | Fourth |
+| --- | --- | --- | --- |
+| As it was | 2.6 | 1.1 | 0.57 |
+| Less inlining | 2.2 | 0.76 | 0.33 |
+| Also huge pages, hex parsed in one pass through a table, and loops compiled later (chosen) | 1.6 | 0.64 | 0.35 |
+| The same, but with C1 only | 1.4 | 0.64 | 0.61 |
+
+The real feed kept less of it. With `bench/feed-json`, one run after the other, the first four posts took 2.6, 1.3, 1.7
+and 0.9 s before, and 2.7, 1.1, 0.58 and 0.50 s after. **The first still misses.** A rehearsal on made-up blocks would hide
+that only if the feed then stood idle: after a restart the publisher is already waiting, and the compiling has to be paid
+for either way. We did not build one. The feed is level with a 2 s ledger again after the second block.
+
 ## Bad input
 
 Fuzzing found the JSON library's advice about its own options ("enable `JsonReadFeature...`") in our errors, and filtering

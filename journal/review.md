@@ -43,16 +43,33 @@ and then the feed had for 8 s. Both recovered without a restart.
 | A Netty listener goes on after `accept` fails for want of descriptors. | The run above | Yes |
 | The JDK reports a lack of descriptors as a `FileSystemException`, which the store does not take for damage. | The run above | Yes |
 
-The uses of RocksDB (snapshots across ingestion, an iterator's status, closing under readers) and of interruptible file
-channels were read for their logic only, not against those libraries' sources.
+RocksDB 11.8.1 was then read at its tag.
+
+| Assumption | Source | Holds |
+| --- | --- | --- |
+| A snapshot does not see a later ingestion, even into an empty database. | `external_sst_file_ingestion_job.cc` forces a new sequence number while any snapshot exists; it is published after the manifest is written. | Yes |
+| An ingestion is durable when it returns. | The same syncs the file and its folder, and `version_set.cc` the manifest. `StorePowerLossIT` agrees. | Yes |
+| A failed one leaves nothing, or damage that we notice. | It deletes its link even if the manifest may name it. The next open then finds a table missing, and we rebuild. | Yes |
+| Reads check checksums, and an iterator that meets damage shows no older entry instead. | `verify_checksums` is on by default; `MergingIterator::Valid` needs a good status. | Yes |
+| A pooled iterator is usable after an error. | `Seek` clears the status, but a table that could not be opened is an error iterator for good (`table_cache.cc`). One moment without descriptors would have failed history pages until the next merge. | **No.** It is now closed. No test forces this. |
+| Readers never delete files. | Whoever lets go of a compacted table last deletes it, which can be a query. | **No.** `avoid_unnecessary_blocking_io` is now set. |
+| Only our rule starts compactions. | `column_family.cc` gives universal compaction a full rewrite every 30 days, from two settings. A fleet that started together would do it together. | **No.** Both are now 0. |
+| A full disk during a compaction loses nothing. | `error_handler.cc` makes it a soft error. After a hard one, ingestion returns that error and we reopen. | Yes |
+| Closing is safe under readers. | The Java binding frees at once and checks nothing. Our lock around every native call is what makes it so. | Yes |
+
+An interrupt closes a file channel for all of its readers, who open it again; `BlockStoreTest` shows that, and the JDK's
+source was not read. But a read after the store had closed also opened it again, and leaked the descriptor. It now fails.
+
+## Mended later
+
+| What went wrong | Fix | Evidence |
+| --- | --- | --- |
+| A damaged block that everyone had dropped stayed wanted, and kept its replica on the bench until a restart. | It is discarded if the plan would discard it undamaged. Deleting every damaged unsettled file at once is simpler, but could take the last copy of a served block after one passing read error. | `DroppedBlockTest` |
+| A replica that was catching up vouched for a long-dropped block, and the feed answered `tip`. | Until it has caught up it vouches only for settled blocks. | `DroppedBlockTest` |
+| A first `up` that was killed while founding left a folder that had to be deleted. | The credentials are a draft until founding is complete, and a draft lets `up` start over. Lost credentials never do. | `FoundingIT` |
+| The demo's 1 GB counted for each run of `up`. | It counts the blocks that the fleet has. | `PublisherTest` |
 
 ## Left as it is
 
-- A block that was never served, is found damaged, and is dropped by everyone before it has been fetched again stays on
-  the damaged list until a restart. Meanwhile that replica does not return from the bench.
-- A replica that is catching up may still have a long-dropped block that was never served. If the feed asks it, which it
-  does only when fewer than four serve, posting that block again gets `tip` and not `fork_too_deep`.
-- A first `up` that is killed between founding the coordinators and saving the credentials leaves a folder that holds no
-  data and has to be deleted.
 - Among the 60 largest repeats, those that remain are
   constructors, option lists and builders that share only their shape, and a few lines of test fakes.

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.simulation.Mutant;
 import tipfleet.simulation.Mutant.Edit;
-import tipfleet.store.HeldBlocks;
+import tipfleet.store.FilledStore;
 
 /** The real store on a real ext4 volume that loses power, as it is and with "holding before fsync" planted in it. */
 @Tag("tools")
@@ -32,9 +32,9 @@ class StorePowerLossIT {
         public static void main(String[] arguments) throws Exception {
             Volumes volumes = new Volumes(Sandbox.enter(), Schedule.parse("power-loss all for 0s"));
             Mutant neverSyncs = new Mutant(List.of(new Edit("node.DurableFiles", "channel.force(true);", "")));
-            System.out.println("as it is: " + outcome(volumes, Path.of(arguments[0], "honest"), new HeldBlocks()));
+            System.out.println("as it is: " + outcome(volumes, Path.of(arguments[0], "honest"), new FilledStore()));
             System.out.println("holding before fsync: "
-                    + outcome(volumes, Path.of(arguments[0], "planted"), neverSyncs.instantiate(HeldBlocks.class)));
+                    + outcome(volumes, Path.of(arguments[0], "planted"), neverSyncs.instantiate(FilledStore.class)));
         }
 
         private static String outcome(Volumes volumes, Path data, BiConsumer<Path, Runnable> story) throws Exception {
@@ -47,7 +47,7 @@ class StorePowerLossIT {
                 }
             });
             volumes.restorePower(data);
-            return new HeldBlocks().areKeptIn(data) ? "kept" : "lost";
+            return new FilledStore().isKeptIn(data) ? "kept" : "lost";
         }
     }
 }

@@ -11,14 +11,14 @@ import tipfleet.blockfile.RandomBlocks;
 import tipfleet.ledger.Block;
 
 /** A store that holds some blocks, of which most have settled and many are merged, when a fault strikes. */
-public final class HeldBlocks implements BiConsumer<Path, Runnable> {
+public final class FilledStore implements BiConsumer<Path, Runnable> {
     private static final int BLOCKS = 20;
     private static final int SETTLED = 16;
 
     private final RandomBlocks names = new RandomBlocks(1, 20, 2000);
     private final List<Block> chain = new ArrayList<>(List.of(names.block(1, Stores.ORIGIN, 80)));
 
-    public HeldBlocks() {
+    public FilledStore() {
         while (chain.size() < BLOCKS) {
             chain.add(names.child(chain.getLast(), 80));
         }
@@ -42,7 +42,7 @@ public final class HeldBlocks implements BiConsumer<Path, Runnable> {
     }
 
     /** Whether a store in that folder, with no peer, has a base, holds the last block and answers as the model does. */
-    public boolean areKeptIn(Path data) throws IOException {
+    public boolean isKeptIn(Path data) throws IOException {
         try (BlockStore store = BlockStore.open(data, Stores.TINY, () -> {})) {
             boolean hadBase = store.settledCount() > 0;
             Stores.recover(store);

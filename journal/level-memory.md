@@ -1,0 +1,69 @@
+# Whether memory and disk level off
+
+The runs are `bench/levels`, on a 32-core virtual machine whose disk and other cores were busy with other work.
+
+## A replica's memory did not level off
+
+A 7-minute run had shown 333 to 391 MiB and rising, and we had guessed that RocksDB's cache was filling. That was half
+of it. One replica ran on one core in a control group of 4 GiB, with 3,000 checked requests/s and a 25 MB block every 3 s.
+
+| Minute | 1 | 6 | 10 | 15 | 20 | 25 | 31 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Indexes on the heap (72ca673), anonymous MiB | 345 | 625 | 616 | 648 | 699 | stopped | |
+| Indexes off the heap (ad3da8f), anonymous MiB | 196 | 376 | 503 | 494 | 515 | 500 | 508 |
+
+The second row starts lower because the heap's first size had been cut meanwhile. Only the slopes compare.
+
+The cache was full at minute 6, and then came five level minutes, which would have passed for an answer. The second rise
+was the old generation: 237 MB, of which a forced collection left 41. That is 0.53 MB of garbage a block, the size of a
+block's index. An index lives for a minute or more, so it is always promoted and then always dies. The serial collector
+grows the old generation rather than collect it, so memory was heading for the 1 GB heap limit and, about once an hour at
+the full block rate, a full collection. The forced one took 140 ms.
+
+| Option | |
+| --- | --- |
+| Leave it | About 1.4 GB, taken from the page cache, and the hourly pause. |
+| A smaller heap, or collecting on a timer | Level, with that pause more often. Not built. |
+| Read filters from the mapped file | A damaged filter says "absent", and nothing would check it. Not built. |
+| Reuse the arrays | A miscounted reference would give a wrong answer. Not built. |
+| **Copy each checked directory into an arena, and count references** | A miscount throws. |
+
+Closing a shared arena waits for every running thread. The last reference is often a query's, so it only queues the
+arena, and the next import closes it. With this the old generation held 18 MB after 13 minutes and
+25 MB after 30: about 0.02 MB a block.
+
+From the tenth minute on, anonymous memory moved between 484 and 551 MiB, as merges came and went; its means by thirds were
+511, 509 and 522. There were 33 or 34 threads and 548 or 549 mappings. Descriptors follow the files that queries
+touch, and peaked at 1,655. The store ended at 21 GB, five times the cap, which the page cache had long filled.
+
+None of 5.6 million requests failed or was wrong. But the waits were poor: p99 12 ms, and 733 ms in the worst 10 s, with
+1,703 refusals that a retry mended. Other benchmarks were writing to the same disk, and tests ran on the client's core.
+We did not find out how much of it is the replica's.
+
+In the first run, requests stalled for up to 2 s once the history had outgrown the cap. Reads from disk then still
+ran on the one query loop, and the client shared a core with the feed.
+
+## A held tip, at full size
+
+Two of three replicas were stalled for 10 minutes while the ledger went on with 25 MB every 2 s and forks at one block in
+ten, under 500 checked requests/s. All five nodes and the publisher shared two cores.
+
+| MiB, from the hold's second minute to its end | Disk | Of that, blocks within the 1 GB (954 MiB) budget | Anonymous memory |
+| --- | --- | --- | --- |
+| The replica that kept importing | 1,522, constant | 896 | 286 to 304 |
+| The stalled replicas | 1,403, constant | 777 | 273 to 294 |
+| The feed, once it pushed back | 2,358 to 2,386 | | 620, rising to 1,133 |
+
+The rest of a replica's disk is the 26 blocks that had settled. After the stall the tip rose by 66 heights in 14 s, and
+all three replicas served within 25 s. Of
+375,191 requests none failed or was wrong, and the longest wait was 219 ms.
+
+The first try found a fault that the run at one fifth scale had not. A stalled replica had 137 MiB more on disk than the
+one that had imported up to its budget: finished downloads of blocks that a fork had taken away stayed queued
+behind the stall. They are now deleted (62852cb). In that try 10,720 requests also failed during the catch-up. The client
+shared the fleet's two cores and began nearly all of them late, while the replica answered every probe; with the client on
+another core none failed.
+
+The feed's memory did not level off in the second try, though it had in the first, at 693 MiB. It parses and encodes each
+refused post again. We take the rise to be promoted garbage, which its 3 GB heap bounds, but did not
+look.
