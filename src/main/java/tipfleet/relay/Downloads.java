@@ -35,6 +35,7 @@ final class Downloads implements Connection.Handler {
     private final Uploads uploads;
     private final RelayMetrics metrics;
     private final SourceLinks links;
+    private final StallWatch stallWatch = new StallWatch();
     private final Headroom headroom = new Headroom(System.nanoTime());
     private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom(), headroom);
     private final Map<Hash, Download> downloads = new LinkedHashMap<>();
@@ -172,16 +173,22 @@ final class Downloads implements Connection.Handler {
     private void keepTicking() {
         if (!ticking && !downloads.isEmpty()) {
             ticking = true;
-            long dueNanos = System.nanoTime() + TICK.toNanos();
             loop.after(TICK.toNanos(), () -> {
                 ticking = false;
-                headroom.timerRan(dueNanos, System.nanoTime());
-                metrics.chunkGapSeconds.set(headroom.gapNanos(dueNanos) / 1e9);
+                watchForStalls();
                 downloads.values().forEach(this::askMoreIfStuck);
                 request();
                 keepTicking();
             });
         }
+    }
+
+    private void watchForStalls() {
+        long nowNanos = System.nanoTime();
+        if (stallWatch.stalled(nowNanos)) {
+            headroom.stalled(nowNanos);
+        }
+        metrics.chunkGapSeconds.set(headroom.gapNanos(nowNanos) / 1e9);
     }
 
     private void askMoreIfStuck(Download download) {

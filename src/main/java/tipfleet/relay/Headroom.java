@@ -5,15 +5,12 @@ import java.time.Duration;
 /**
  * Slows live blocks on a machine that stalls under them. Pure.
  *
- * <p>A block at full speed takes all the processor time that a small machine has. Where a hypervisor or a container
+ * <p>A block at full speed takes all the processor time that a small machine has. Where a hypervisor
  * enforces a quota, the whole machine is then stopped for tens of milliseconds at a time, and no thread priority
  * protects queries from that. So each stall widens the gap between requests for chunks, and the gap closes again while
  * there is none. A machine that never stalls is never slowed.
  */
 final class Headroom {
-    /** A timer this late means a stall. A young collection or a query's turn on the core is shorter. */
-    static final long STALL_NANOS = Duration.ofMillis(12).toNanos();
-
     /** 36 MB/s, or 0.7 s for a full-size block. Stalls that this does not end have another cause. */
     static final long WIDEST_GAP_NANOS = 3_600_000;
 
@@ -23,7 +20,7 @@ final class Headroom {
     /** Pacing never makes what is wanted take longer than this, so a fork's burst or a faster ledger gets through. */
     static final long BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private static final long GAP_FOR_EACH_STALL_NANOS = WIDEST_GAP_NANOS / 4;
+    private static final long GAP_FOR_EACH_STALL_NANOS = WIDEST_GAP_NANOS / 2;
 
     /** Well within a quota's usual period of 100 ms, and enough to make up for a late timer. */
     private static final long MAX_CREDIT_NANOS = Duration.ofMillis(16).toNanos();
@@ -37,12 +34,9 @@ final class Headroom {
         paidUntilNanos = nowNanos;
     }
 
-    /** Tells how punctual a timer was while a block was arriving. */
-    void timerRan(long dueNanos, long nowNanos) {
-        if (nowNanos - dueNanos >= STALL_NANOS) {
-            gapAtStallNanos = Math.min(gapNanos(nowNanos) + GAP_FOR_EACH_STALL_NANOS, WIDEST_GAP_NANOS);
-            stallNanos = nowNanos;
-        }
+    void stalled(long nowNanos) {
+        gapAtStallNanos = Math.min(gapNanos(nowNanos) + GAP_FOR_EACH_STALL_NANOS, WIDEST_GAP_NANOS);
+        stallNanos = nowNanos;
     }
 
     /** Whether a live chunk may be asked for now, when this many are missing. If so, it is counted. */

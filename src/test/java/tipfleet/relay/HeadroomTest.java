@@ -14,9 +14,6 @@ class HeadroomTest {
 
     @Test
     void aMachineThatNeverStallsIsNeverSlowed() {
-        nowNanos += Headroom.STALL_NANOS - 1;
-        headroom.timerRan(0, nowNanos);
-
         assertThat(nanosToAskFor(CHUNKS)).isZero();
     }
 
@@ -47,8 +44,7 @@ class HeadroomTest {
 
     private void stall(int times) {
         for (int i = 0; i < times; i++) {
-            nowNanos += Headroom.STALL_NANOS;
-            headroom.timerRan(nowNanos - Headroom.STALL_NANOS, nowNanos);
+            headroom.stalled(nowNanos);
         }
     }
 
