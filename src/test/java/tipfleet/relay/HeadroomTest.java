@@ -23,7 +23,7 @@ class HeadroomTest {
         long afterOne = nanosToAskFor(CHUNKS);
         stall(100);
 
-        assertThat(afterOne).isPositive().isLessThan(CHUNKS * Headroom.WIDEST_GAP_NANOS / 2);
+        assertThat(afterOne).isCloseTo(CHUNKS * Headroom.WIDEST_GAP_NANOS / 2, withinPercentage(5));
         assertThat(nanosToAskFor(CHUNKS)).isCloseTo(CHUNKS * Headroom.WIDEST_GAP_NANOS, withinPercentage(5));
     }
 
