@@ -47,7 +47,15 @@ lagging third, and a replica that had missed everything. With the wait for half 
 breaks P2 in both modes.
 
 If no replica that knows better is heard within the 4 s, or half the fleet is as ignorant as the log, the older tip is served
-until one is. The chain file is written behind the tip, so a power loss of every replica on top of all this can lose the last
+until one is. A separate check showed it with real processes: all three coordinator disks and two of five replica disks were 8 s
+old, and the three good replicas started 12 s late. The old ones gave 2,181 answers from 33 blocks back before the newer chain
+was adopted.
+
+Waiting without a limit would close the first case, at the price of an operator whenever most replicas stay away after an outage.
+It is not just the constant: absent replicas are logged as gone during the wait, so a second election would expect fewer. The
+count would have to be the fleet's size at the last tip, kept in the log, with a command to write the absent off. That is not built.
+
+The chain file is written behind the tip, so a power loss of every replica on top of all this can lose the last
 one. Syncing it first would put a disk write in every handover.
 
 ## A second loss, found in review
