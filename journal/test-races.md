@@ -38,7 +38,7 @@ It looks like a replica that spent 2 s looking for peers, and that was our first
 | Reading | Stories asked twice who leads; asserted before SIGSTOP had to have taken effect; read a counter before the work that moves it; timed rounds by the real clock. | One question, waits for conditions, and an injected clock. |
 | Reading `LostFileIT` | A defect of the product: merges could lag by more entries than the coordinator remembered, so a restart of every replica could lose some. The simulation had read them from an oracle. | The chain keeps entries until their holders have stored them. |
 
-## Both read modes, in no more time
+## Both read modes
 
 `@InBothReadModes` repeats a class for each mode. No story failed in confirm mode. To pay for the repeats, classes run side by
 side.
@@ -57,6 +57,7 @@ Whole runs, all but the first on a machine whose other cores and disk were busy:
 | 2 | 1 | mostly lease | 30:46 | `LoadIT` failed |
 | 2 | 1 | both | 33:14 | passed |
 | 5 | 2 | both | 19:26 | passed |
+| 5 | 3 | both | 15:16 | passed |
 | 3, without `--all`, with only Debian's required packages on the path | 1 | both | 17:55 | passed |
 
-The two runs on 2 cores differ by more than the modes: the neighbours' load changed, and replicas came to start sooner.
+The two runs on 2 cores differ by more than the modes: the code and the neighbours' load changed between them.
