@@ -29,7 +29,7 @@ for a sign in Raft that a log is suspect. The node that lagged, and is then elec
 
 The replicas have one. A disk goes back only across a restart, and a restart outlasts a lease. So a replica with a grant
 from the last 1.2 s proves that no quorum has restarted, and an ordinary failover waits for nobody. After a longer outage the
-leader waits for half of the replicas, or 4 s. The limit is there because a lone survivor must be able to serve.
+leader waits for more than half of the replicas.
 
 ## Details that matter
 
@@ -46,16 +46,13 @@ under half of the replicas wiped or old and first to start. `RestartsIT` does it
 lagging third, and a replica that had missed everything. With the wait for half the replicas taken out, the simulation
 breaks P2 in both modes.
 
-If no replica that knows better is heard within the 4 s, or half the fleet is as ignorant as the log, the older tip is served
-until one is. A separate check showed it with real processes: all three coordinator disks and two of five replica disks were 8 s
-old, and the three good replicas started 12 s late. The old ones gave 2,181 answers from 33 blocks back before the newer chain
-was adopted.
+At first the wait ended after 4 s, so that a lone survivor could serve. A separate check broke that with real processes: all three
+coordinator disks and two of five replica disks were 8 s old, and the three good replicas started 12 s late. The old ones gave
+2,181 answers from 33 blocks back. The wait now has no limit, at the price of an operator, who drains the absent, whenever most
+replicas stay away after an outage. Absent replicas are logged as gone meanwhile, so a second election would have expected fewer;
+the log therefore keeps the fleet's size since the last tip.
 
-Waiting without a limit would close the first case, at the price of an operator whenever most replicas stay away after an outage.
-It is not just the constant: absent replicas are logged as gone during the wait, so a second election would expect fewer. The
-count would have to be the fleet's size at the last tip, kept in the log, with a command to write the absent off. That is not built.
-
-The chain file is written behind the tip, so a power loss of every replica on top of all this can lose the last
+If half the fleet is as ignorant as the log, the older tip is still served until a better replica is heard. The chain file is written behind the tip, so a power loss of every replica on top of all this can lose the last
 one. Syncing it first would put a disk write in every handover.
 
 ## A second loss, found in review

@@ -51,6 +51,13 @@ final class Alarms {
                     "the tip has waited %d s: %s"
                             .formatted(NANOSECONDS.toSeconds(leading.waitingNanos()), explain(leading.waitingFor()))));
         }
+        if (leading != null && leading.unheard() > 0) {
+            alarms.add(new Alarm(
+                    "replicas_unheard",
+                    "nothing is served until " + leading.unheard()
+                            + " more of the replicas have been heard, since they may know a later tip."
+                            + " If they are gone for good, `tipfleet drain` that many"));
+        }
         if (leading != null && seen.peers().feeds().isEmpty()) {
             alarms.add(new Alarm("no_feed", "no feed is connected, so no block can be published"));
         }

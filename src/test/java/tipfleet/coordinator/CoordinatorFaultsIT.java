@@ -21,6 +21,7 @@ import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalNode;
 import tipfleet.net.Ports;
 import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.Timing;
 
 /** Three real coordinator processes. Each story ends with the tip moving on from the last one served. */
 @InBothReadModes
@@ -113,6 +114,27 @@ class CoordinatorFaultsIT {
 
         followers.forEach(LocalNode::start);
         fleet.awaitHeadServed();
+        fleet.advance();
+    }
+
+    @Test
+    void afterAnOutageAMinorityOfReplicasServesOnlyOnTheOperatorsWord() throws Exception {
+        fleet.coordinators().forEach(LocalNode::kill);
+        fleet.replicas.subList(2, 5).forEach(HollowReplica::close);
+        Thread.sleep(Duration.ofNanos(Timing.LEASE));
+        fleet.coordinators().forEach(LocalNode::start);
+
+        until(
+                "the leader says whom it lacks",
+                () -> fleet.admin.fleet().alarms().stream()
+                        .anyMatch(alarm -> alarm.message().startsWith("nothing is served until 1 more")));
+        assertThat(fleet.replicas.subList(0, 2)).allMatch(replica -> replica.answer() < 0);
+
+        // A new leader must be told again.
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> {
+            Cli.run("drain", fleet.options(), "replica-4");
+            return fleet.replicas.getFirst().answer() == 1;
+        });
         fleet.advance();
     }
 

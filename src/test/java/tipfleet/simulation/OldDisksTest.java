@@ -86,14 +86,38 @@ class OldDisksTest {
     }
 
     @Test
-    void aLoneReplicaServesOnceTheOthersHaveHadTheirTime() {
+    void replicasThatWentBackTooAnswerNothingHoweverLateTheOthersAre() {
+        start(5, ReadMode.LEASE, 1);
+        List<Disk> oldDisks =
+                List.of(world.disks.get(0).copy(), world.disks.get(1).copy());
+        BlockInfo last = world.publish(5).getLast();
+        List<Runnable> restarts =
+                List.copyOf(world.replicas).stream().map(faults::kill).toList();
+        world.disks.set(0, oldDisks.get(0));
+        world.disks.set(1, oldDisks.get(1));
+        restoreCoordinators();
+        restarts.subList(0, 2).forEach(Runnable::run);
+
+        world.scheduler.runFor(30 * SECOND);
+        world.raft.elect();
+        world.scheduler.runFor(30 * SECOND);
+        assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
+        assertThat(world.status().leading().unheard()).isEqualTo(1);
+
+        restarts.forEach(Runnable::run);
+        world.awaitCalm(10 * SECOND);
+        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
+        world.check();
+    }
+
+    @Test
+    void anElectionAloneNeverWaitsForTheDead() {
         start(5, ReadMode.LEASE, 1);
         world.replicas.subList(1, 5).forEach(faults::kill);
-        restoreCoordinators();
-        ReplicaHost survivor = world.replicas.getFirst();
+        faults.kill(world.raft.leader());
 
-        assertThat(world.scheduler.runUntil(survivor::isReady, 4 * SECOND)).isFalse();
-        assertThat(world.scheduler.runUntil(survivor::isReady, 2 * SECOND)).isTrue();
+        assertThat(world.scheduler.runUntil(() -> !world.replicas.getFirst().isReady(), 5 * SECOND))
+                .isFalse();
     }
 
     private void start(int replicas, ReadMode mode, long seed) {

@@ -42,8 +42,9 @@ public record FleetStatus(
      *
      * @param waitingNanos how long a newer block has been registered without the tip moving
      * @param slides how often a handover was put off for a missing acknowledgement
+     * @param unheard how many more replicas must be heard before the tip is known to be the last one served
      */
-    public record Leading(long term, Wait waitingFor, long waitingNanos, long benchings, long slides) {}
+    public record Leading(long term, Wait waitingFor, long waitingNanos, long benchings, long slides, int unheard) {}
 
     /** Why the tip is not moving at this moment. Each is normal for a moment, and an alarm if it lasts. */
     public enum Wait {

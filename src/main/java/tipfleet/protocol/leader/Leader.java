@@ -40,7 +40,6 @@ final class Leader {
     private final Standstill standstill = new Standstill();
 
     private List<Registered> successors;
-    private boolean trustsLog;
     private long nextTipAt = Timing.NEVER;
 
     Leader(long term, long electedAt, Policy policy, Replay log, Effects effects) {
@@ -52,7 +51,7 @@ final class Leader {
         stragglers = new Stragglers(policy, log, fleet);
         grants = new Grants(term, log, effects);
         handover = new Handover(term, policy, log, fleet, grants, effects);
-        rollCall = new RollCall(term, log, effects);
+        rollCall = new RollCall(term, policy, log, effects);
         successors = log.chain().successors();
     }
 
@@ -120,7 +119,12 @@ final class Leader {
                     chainChanged(now);
                 }
             }
-            case Command.Drain drain -> drainChanged(fleet.find(drain.replica()), now);
+            case Command.Drain drain -> {
+                if (drain.drained() && outcome instanceof Outcome.Applied) {
+                    rollCall.accountFor(drain.replica());
+                }
+                drainChanged(fleet.find(drain.replica()), now);
+            }
             default -> {}
         }
         advance(now);
@@ -130,7 +134,7 @@ final class Leader {
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         rosterLog.advance(now);
-        trustsLog = rollCall.trustsLog(now);
+        boolean trustsLog = rollCall.trustsLog();
         if (trustsLog) {
             grants.advance(now);
         }
@@ -148,7 +152,7 @@ final class Leader {
 
     long nextDeadline() {
         long members = Math.min(fleet.nextDeadline(), Math.min(stragglers.nextDeadline(), rosterLog.nextDeadline()));
-        long granting = trustsLog ? grants.nextDeadline() : rollCall.nextDeadline();
+        long granting = rollCall.trustsLog() ? grants.nextDeadline() : Timing.NEVER;
         return Math.min(Math.min(members, granting), Math.min(handover.nextDeadline(), nextTipAt));
     }
 
@@ -184,7 +188,8 @@ final class Leader {
 
     FleetStatus.Leading report(long now) {
         long waiting = successors.isEmpty() ? 0 : now - log.behindSince();
-        return new FleetStatus.Leading(term, waitingFor(nextTip(), now), waiting, fleet.benchings(), handover.slides());
+        return new FleetStatus.Leading(
+                term, waitingFor(nextTip(), now), waiting, fleet.benchings(), handover.slides(), rollCall.missing());
     }
 
     private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
@@ -192,7 +197,7 @@ final class Leader {
         member.report(link, renewal);
         if (renewal.hello() != null) {
             ToCoordinator.Memory memory = renewal.hello().memory();
-            rollCall.heard(member.id, memory, now);
+            rollCall.heard(member.id, memory);
             if (log.contradicts(memory.mark())) {
                 member.disregardChain();
             }

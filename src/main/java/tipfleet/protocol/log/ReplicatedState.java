@@ -25,6 +25,7 @@ public final class ReplicatedState {
     private final Set<String> drained = new LinkedHashSet<>();
     private long term;
     private Chain chain;
+    private int fleetSize;
     private @Nullable BlockInfo tooDeepFork;
 
     /**
@@ -38,8 +39,9 @@ public final class ReplicatedState {
             Chain chain,
             List<RosterEntry> roster,
             List<String> drained,
+            int fleetSize,
             @Nullable BlockInfo tooDeepFork) {
-        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), null);
+        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), 0, null);
     }
 
     public ReplicatedState(Snapshot snapshot) {
@@ -48,10 +50,11 @@ public final class ReplicatedState {
         tooDeepFork = snapshot.tooDeepFork();
         drained.addAll(snapshot.drained());
         snapshot.roster().forEach(this::put);
+        fleetSize = snapshot.fleetSize();
     }
 
     public Snapshot snapshot() {
-        return new Snapshot(term, chain, List.copyOf(roster.values()), List.copyOf(drained), tooDeepFork);
+        return new Snapshot(term, chain, List.copyOf(roster.values()), List.copyOf(drained), fleetSize, tooDeepFork);
     }
 
     public Outcome apply(Command command) {
@@ -77,6 +80,11 @@ public final class ReplicatedState {
 
     public Collection<RosterEntry> roster() {
         return Collections.unmodifiableCollection(roster.values());
+    }
+
+    /** The most replicas that have been present at once since the tip last moved. An outage does not lower it. */
+    public int fleetSize() {
+        return fleetSize;
     }
 
     public @Nullable RosterEntry entry(String replica) {
@@ -120,6 +128,9 @@ public final class ReplicatedState {
 
     private Outcome advance(ChainEvent event) {
         chain = chain.apply(event);
+        if (event instanceof ChainEvent.TipMoved) {
+            fleetSize = roster.size() - gone.size();
+        }
         return new Outcome.ChainAdvanced(event);
     }
 
@@ -132,6 +143,7 @@ public final class ReplicatedState {
             roster.remove(forgotten);
             drained.remove(forgotten);
         }
+        fleetSize = Math.max(fleetSize, roster.size() - gone.size());
     }
 
     private void drain(Command.Drain drain) {
