@@ -74,3 +74,23 @@ a quiet one.
 
 With that fix, and with the relay's and the store's cheaper imports, `bench/one-core.sh` gave 3.5 and 4.5 ms in two runs at 20,000
 requests/s, at the same load.
+
+`./tipfleet bench --duration 30s --warm-up 15s`, alternately on a quiet machine. "Before" is `72ca673` and "after" is `e0ae363`, which
+also has the changes to importing and a cheaper client, and no ahead-of-time cache. Every answer was right.
+
+| In order | before | after | before | after | before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| Requests/s on one core | 16,200 | 15,600 | 20,000 | 22,500 | 16,800 | 20,000 |
+| One core at 20,000/s: p99, ms | 50 | 81 | 5.6 | 3.9 | 34 | 4.8 |
+| The same: longest tip lag, ms | 434 | 1,131 | 443 | 627 | 444 | 593 |
+| Five replicas: wait, p99 in the worst 10 s, ms | 3.7 | 1.7 | 1.6 | 1.8 | 1.9 | 2.5 |
+| Five replicas: tip lag p50, ms | 282 | 284 | 184 | 183 | 179 | 196 |
+| Five replicas: tip lag p99, ms | 317 | 583 | 237 | 591 | 202 | 272 |
+| Five replicas: serving | 100% | 100% | 100% | 97.3% | 100% | 100% |
+
+The median rate rose by 19%, but it is within the old range, so again the gain is likely and not shown. In the first "after" run the
+host kept the machine's cores waiting for 23 s, against under 2 s in the others.
+
+The longest tip lags got worse in every pair, and one run lost a replica for a few seconds. We did not find out why. `e0ae363` paced
+incoming blocks whenever it saw stalls, and a shared machine's median lag had gone from 140 to 740 ms when that came in. `13f185a` narrowed the
+rule afterwards, and has not been timed this way.
