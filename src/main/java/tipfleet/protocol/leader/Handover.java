@@ -26,7 +26,10 @@ final class Handover {
     /** Covers the grants' way to the replicas, and a pause at either end. */
     private static final long BASE_RESERVE = 15 * MILLISECOND;
 
-    private static final long SENDING_ONE_GRANT = 20_000;
+    /** What a message to one replica and its answer cost the leader, on a fast machine and on a slow or cold one. */
+    private static final long QUICKEST_EXCHANGE = 20_000;
+
+    private static final long SLOWEST_EXCHANGE = 300_000;
 
     private static final long USUAL_LONGEST_LEAD = MAX_HANDOVER_LEAD / 2;
 
@@ -52,6 +55,10 @@ final class Handover {
     private long proposedAt;
     private long recentCommitNanos = 5 * MILLISECOND;
     private long slides;
+    private long cutAt = Timing.NEVER;
+
+    /** From a cut until nine in ten have acknowledged it. Until it has timed one, a leader assumes the worst. */
+    private long recentBroadcastNanos = Timing.NEVER;
 
     Handover(long term, Policy policy, Replay log, Fleet fleet, Grants grants, Effects effects) {
         this.term = term;
@@ -66,10 +73,14 @@ final class Handover {
     void advance(Registered next, long now) {
         if (phase == Phase.IDLE) {
             phase = Phase.CUTTING;
-            long broadcast = Math.min(MAX_HANDOVER_LEAD / 4, fleet.members().size() * SENDING_ONE_GRANT);
-            reserve = Math.min(USUAL_LONGEST_LEAD / 2, BASE_RESERVE + 2 * recentCommitNanos + broadcast);
+            cutAt = now;
+            int members = fleet.members().size();
+            long broadcast = Math.clamp(recentBroadcastNanos, members * QUICKEST_EXCHANGE, members * SLOWEST_EXCHANGE);
+            reserve = Math.min(
+                    USUAL_LONGEST_LEAD,
+                    Math.min(USUAL_LONGEST_LEAD / 2, BASE_RESERVE + 2 * recentCommitNanos) + broadcast);
             // The cuts must go out and their acknowledgements come in, or a slide adds to the load that delayed them.
-            lead = reserve + Math.max(reserve, 3 * broadcast);
+            lead = Math.min(MAX_HANDOVER_LEAD, reserve + Math.max(reserve, 3 * broadcast));
             // With no lease running, as in a fleet that only confirms, there is nothing to schedule.
             schedule(lastLeaseEnd() <= now ? now : now + lead, now);
         } else if (now >= nextDeadline()) {
@@ -77,6 +88,11 @@ final class Handover {
             slides++;
             lead = Math.max(lead, Math.min(USUAL_LONGEST_LEAD, 2 * lead));
             schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);
+        }
+        if (cutAt <= now && owing.size() <= fleet.members().size() / 10) {
+            recentBroadcastNanos =
+                    fadingPeak(recentBroadcastNanos == Timing.NEVER ? 0 : recentBroadcastNanos, now - cutAt);
+            cutAt = Timing.NEVER;
         }
         if (phase == Phase.CUTTING && owing.isEmpty() && log.unknownLeasesEnd() <= switchAt) {
             phase = Phase.PROPOSED;
@@ -101,8 +117,7 @@ final class Handover {
 
     /** The proposal has been applied. The caller tells the replicas if it moved the tip. */
     void decided(boolean moved, long now) {
-        // A peak that fades, so that one slow fsync lengthens the next few handovers and then is forgotten.
-        recentCommitNanos = Math.max(now - proposedAt, recentCommitNanos * 3 / 4);
+        recentCommitNanos = fadingPeak(recentCommitNanos, now - proposedAt);
         if (moved) {
             grants.beginEpoch();
             phase = Phase.IDLE;
@@ -128,6 +143,11 @@ final class Handover {
     /** The last moment that leaves time to commit and to send the grants before the switch. */
     long nextDeadline() {
         return phase == Phase.CUTTING ? switchAt - reserve : Timing.NEVER;
+    }
+
+    /** One slow step lengthens the next few handovers, and then is forgotten. */
+    private static long fadingPeak(long peak, long latest) {
+        return Math.max(latest, peak * 3 / 4);
     }
 
     private void schedule(long time, long now) {

@@ -33,7 +33,10 @@ public final class ReplicaSession {
      */
     private static final long FORGET_TERM_AFTER = 3 * Timing.LEASE;
 
-    /** When the leader is slower than this, waiting reads do not also wait for the answer to an earlier renewal. */
+    /**
+     * When the leader is slower than this, waiting reads do not also wait for the answer to an earlier renewal. It is
+     * counted once for each that is unanswered, or a fleet whose leases have ended would bury a leader that is behind.
+     */
     private static final long OVERLAP_AFTER = 50 * Timing.MILLISECOND;
 
     private final Peer self;
@@ -149,7 +152,8 @@ public final class ReplicaSession {
 
         // Reads that arrive while a renewal is in flight share the next one.
         if (reads.needRenewalAfter(sent)) {
-            nextRenewalAt = Math.min(nextRenewalAt, answered == sent ? now : sentAt + OVERLAP_AFTER);
+            nextRenewalAt =
+                    Math.min(nextRenewalAt, answered == sent ? now : sentAt + (sent - answered) * OVERLAP_AFTER);
         }
         if (leader != null && now >= nextRenewalAt) {
             renew(leader, now);
