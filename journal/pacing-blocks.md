@@ -1,0 +1,74 @@
+# Pacing blocks on machines with a quota
+
+## The problem
+
+On 83 one-core machines, p99 was 32 ms against a target of 10, a block took 0.9 s to arrive, and the machines were only half
+busy. Thread priorities changed nothing. We guessed that queries queued behind chunks in the network's tunnel.
+
+## What a block costs
+
+We first built a stand-in on one host: four replicas, each on a core and in a network namespace of its own, behind a
+user-space tunnel that burns 50 µs a packet and 3 ns a byte. It reproduced the 0.9 s. Each row is one run of 30 s.
+
+| Change | Packets in and out for a block, queries included | Mean time to receive it, ms |
+| --- | --- | --- |
+| None | 4,140 | 940 |
+| Offers ride with chunks, or come every 20 ms and not 4; a chunk's header shares its packet; no second hash | 3,150 | 620 |
+| That, and four chunks outstanding in all | 3,190 | 627 |
+| That, with chunks of 256 KiB or of 512 KiB | 3,100; 2,870 | 568; 563 |
+
+We kept the second row. Larger chunks raised p99.9 from 11 ms to 12 and 16. In the simulator, which has no processor, the
+slower offers cost 50 ms.
+
+The stand-in did **not** reproduce the waits: its p99 was 6 ms in the first row too. So the guess was wrong.
+
+## The cause of the waits
+
+The real waits had a shape. From 12 to 27 ms each millisecond held the same 0.22% of requests, and then the tail ended. That
+is what a stop of fixed length looks like, about 30 ms twice a second. Three things could stop a whole machine: a sync that
+blocks the hypervisor's device thread, the first touch of fresh memory, or a processor quota. We tried each on 15 real replicas
+at 450 requests/s each, for 30 s. Times are milliseconds, and those for a block are the median replica's.
+
+| | Stolen, for a block | Relay thread, for a block | To receive it | p99 | p99.9 | Tip lag p50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Full speed | 75 | 155 | 623 | 21.9 | 34.6 | 953 |
+| A sync every 256 KiB, not 2 MiB | 76 | 169 | 712 | 19.1 | 32.4 | 994 |
+| A chunk every 4 ms | **15** | 182 | 888 | **7.8** | 23.4 | 1,074 |
+| Page cache filled first | 75 | **86** | 538 | 23.8 | 36.4 | **708** |
+| Filled, a chunk every 3 ms | 29 | 110 | 683 | 8.3 | 26.4 | 915 |
+| Filled, a chunk every 3.6 ms | 12 | 106 | 856 | 6.2 | 24.2 | 873 |
+| Filled, paced after a stall (kept) | 14 | 111 | 817 | 6.1 | 23.3 | 893 |
+
+The waits follow the stolen time, and only pacing lowers it. So it is very probably a quota: the machine and the hypervisor's
+work for its network and disk share one core's time, a block at full speed wants more, and the machine is stopped for the rest
+of the period. We cannot see the host, so that is an inference.
+
+Fresh memory was a separate cost, of about 70 ms a block. A host that has run for ten minutes reuses its page cache and does not
+pay it, so the benchmark now fills the cache first.
+
+## The choice
+
+A fixed pace would cost a machine without a quota 500 ms of lag for nothing. So a replica paces itself only after a stall
+(`Headroom`). That trades about 190 ms of lag for the wait, which comes first among the three numbers.
+
+**The first signal was wrong** (`c924f0f`). It took a timer that ran 12 ms late for a stall. That worked on the real machines,
+but on a busy host with no quota, tip lag rose from 115-150 ms to 720-780 with no gain in the waits. A timer is also late
+behind page faults and queries. The kernel's count of stolen time is specific. It does not show a container's quota.
+
+## It does not hold up at size
+
+Half an hour later, on 100 replicas, every replica ran at the widest gap and the same work took a fifth more processor time.
+Each row is one run of 30 s. The rows with other limits were built from patches that were never committed.
+
+| | Stolen, for a block | p99 | p99.9 | Tip lag p50 |
+| --- | --- | --- | --- | --- |
+| As kept | 55 | 19.2 | 36.1 | 963 |
+| Uploads paced too, at 1.4 times the rate of downloads | 70 | 21.8 | 36.6 | 972 |
+| That, and a chunk every 4.3 ms | 48 | 15.2 | 31.0 | 1,104 |
+| As kept, on a plain disk and not a loop device | 78 | 22.4 | 34.1 | 1,051 |
+| That, and a chunk every 4.6 ms | 49 | 25.5 | 54.5 | 1,161 |
+
+Pacing uploads evened them out, from 65 MB at the busiest replica to 42, and gained nothing. Drawing sources at random, and not
+the quickest first, gained nothing on 15 replicas either. A slower pace no longer removes the stolen time, so some of it is
+probably other machines on the same hosts. The same code on the same 15 machines gave a p99 of 6.1 ms, and 11.8 ms ten minutes
+later, while a hundred more were starting. Differences of that size between single runs mean little.
