@@ -1,11 +1,16 @@
 # The final check, by a second model
 
 A second model, which wrote none of the product, recorded what clients sent and got while nodes failed, and held the
-record against each promise. Every run was on one 32-core machine, pinned to cores of its own. Other jobs shared the
-disk and the remaining cores throughout, so the times here are upper figures rather than benchmarks.
+record against each promise. Local runs were pinned to cores of their own on a 32-core machine whose disk and other cores
+were shared, so times are upper figures. The last commit checked is `c05c37c`.
 
-**No run showed a violation.** But P4 with full-size blocks was timed only once, on 3 replicas; nothing here ran on real
-machines; and level memory is not shown for a replica that is never restarted.
+**Its nine main runs, on one machine and on 13, broke no promise in 4.6 million answers. The check as a whole is not clean:**
+
+| Finding | State |
+| --- | --- |
+| [Old disks on every coordinator node](#old-disks) moved the tip back, in three ways | One is fixed. Two remain, and break P2 and P5 as they are worded. |
+| [The soak](#the-soak) broke P3's 2 s and `SERVICE` just after two restarts of the whole fleet | Open; not reproduced in 16 more |
+| The soak's seven P4 alarms were [false](#false-alarms-for-p4) | A defect of `tipfleet check`, open at `c05c37c` |
 
 ## What is promised
 
@@ -16,107 +21,165 @@ machines; and level memory is not shown for a replica that is never restarted.
 | P3 | A cut-off replica refuses, promptly and in the stated form: at once under `confirm`, within 2 s under leases. | promises |
 | P4 | A failed replica stops holding the tip within 3 s, and the tip catches up within 5 s, even if the leader fails too. | promises |
 | P5 | A tip is never lost or moved back, and an abandoned one can be exported. | promises |
-| Service | With a quorum and half the replicas, the fleet is never silent for 3 s, and healed nodes return. | promises |
+| Service | With a quorum and half the replicas, the fleet is never silent for 3 s. Healed nodes return, and none ends by itself. | promises |
 | Pages | A cursor works on any replica with no gap or repeat, and gets 409 once its block is abandoned. | [API](../docs/api.md) |
 | Stream | `tip` is the body of `/v1/tip`; `fork` precedes each switch and names the common ancestor; `Last-Event-ID` resumes. | API |
+| Overload, damage | Both end in a refusal, never in a wrong answer. | API |
 | JSON-RPC | A batch is answered from one tip, with the documented error codes. | [Ethereum](../docs/ethereum.md) |
 | Feed | Posting a known block again is 202 and never moves the head. A wiped feed carries on. | [publishing](../docs/publishing.md) |
-| Restarts | A node's `command` starts it on its own, an empty or an old folder, and a second `up` resumes the fleet. | [operations](../docs/operations.md) |
+| Coordinator | A leader steps aside for a full disk or a lost feed. | [coordinator](../docs/coordinator.md) |
+| Restarts | A node's `command` starts it on its own, an empty or an old folder. | [operations](../docs/operations.md) |
 
-## What was run
+## Method
 
-The product's source is the same in runs A to F. `b524cf6` changed only the commands' wording and what `up` prints.
+The recorder and checker are Python scripts that share nothing with the project, and are not kept in it. They post a JSON
+block of up to 9,000 transactions every 250 ms. Some blocks fork 1 to 6 deep or return to an abandoned branch, and
+abandoned transactions come back in other blocks. Three clients and one stream read from each replica, ready or not, on
+one clock. At the end, the whole chain and every abandoned tip are exported and compared.
 
-| Run | Commit | Seed | Length | Cores | Faults |
-| --- | --- | --- | --- | --- | --- |
-| A. Own recorder, `lease` | `c64f762` | 40417 | 333 s | 6 | 21 episodes |
-| B. Own recorder, `confirm` | `c64f762` | 77251 | 369 s | 6 | the same 21, in another order |
-| C. `chaos --tip-read confirm` | `7319e3e` | 550137 | 520 s | 6 | 56 drawn episodes |
-| D. Soak: `chaos --power-loss`, `lease` | `7319e3e` | 918273 | 1,814 s | 8 | 174 drawn episodes, with 41 power losses |
-| E. `chaos --power-loss`, `lease`, 25 MB every 2 s, 3 replicas | `480a539` | 31337 | 56 s | 6 | a paused replica, then the leader; a wipe; everything |
-| F. `chaos`, `lease`, a block every 100 ms | `480a539` | 60606 | 425 s | 6 | 65 pauses, partitions and stalls, and no restart |
-| G. Own recorder, `lease` | `b524cf6` | 88002 | 333 s | 8 | A's 21 episodes, in another order |
+Limits and seeds were fixed before each run, and no failed run was repeated on the same code. A trial of five episodes
+had no violation. Nine errors were then planted in its record: a balance, a JSON-RPC result, one byte, a stale tip, a
+missing `fork` event, a malformed refusal, a slow refusal, an answer while cut off, and a held tip. All were reported,
+once the held tip no longer erased the planted answer.
 
-**The own recorder** is two Python scripts that share nothing with the project, and are not kept in it. It drives
-`tipfleet up --ledger none`, with 5 replicas and 3 coordinator nodes, through `fleet.json` and HTTP alone. It posts a
-JSON block every 250 ms. Some start a fork 1 to 6 deep or return to an abandoned branch, and abandoned transactions come
-back in other blocks. Four clients and one stream read from each replica, ready or not, on one monotonic clock.
+P4's time runs from the fault until a client sees the first block published after it, or a newer one.
 
-Its episodes kill, stop or pause one or two replicas; kill or pause the leader, alone and 0, 0.5, 0.85 and 1.1 s after a
-replica; take the quorum away; wake a paused replica while there is no quorum; wipe the leader, the feed and every
-replica in turn; give a replica and the leader an old disk; and kill everything three times.
+## One machine
 
-Limits and seeds were fixed before the first run. No run was repeated, except that A's first start recorded nothing,
-through a bug in the recorder, and was started again with the same seed. A wrong balance, a stale tip and an answer
-without a quorum were then planted in A's record, and the checker reported exactly those three.
+Each run has 5 replicas, 3 coordinator nodes and the same 34 episodes, in the seed's order:
 
-## Verdicts
+- 12 kill, pause or cut off replicas, one way too; 7 of them fail the leader as well, up to 1.05 s later.
+- 8 give two or three coordinator nodes old disks, some with a lagging third node, a restart of everything, and old or
+  wiped replica disks.
+- 14 take the quorum away, part the leader from the feed or two replicas, fill one or two coordinator disks, wipe a node
+  of each role, damage files that a wiped replica then copies, corrupt block packets, flood a replica, stop nodes,
+  or kill everything.
 
-| | A | B | C | D | E |
-| --- | --- | --- | --- | --- | --- |
-| P1: answers equal to the model | 312,504 | 233,855 | 1,199,254 | 5,356,790 | 119,810 |
-| P1: repeats with the same bytes | 105,337 | 68,835 | 582,791 | 3,294,757 | 63,949 |
-| P2: tips, branch switches | 812, 42 | 936, 55 | 1,621, 152 | 5,294, 527 | 23, 2 |
-| P3: well-formed refusals | 69,848 | 76,164 | 91,632 | 363,822 | 18,076 |
-| P3: last answered request, sent after the cut by | 1.16 s | none | none | 1.15 s | none |
-| P4: faults timed, median, worst | 16, 1.16 s, 2.10 s | 16, 0.60 s, 1.66 s | 22, 0.46 s, 1.60 s | 68, 1.01 s, 1.73 s | 1, 1.54 s |
-| P5: restarts of everything; slowest return | 3; 20.2 s | 3; 23.2 s | 2; 9.8 s | 6; 14.2 s | 1; 10.4 s |
-| P5: former tips exported intact | all 812 | all 936 | 12 of 12 tried | 12 of 12 tried | 5 of 5 tried |
-| Violations | 0 | 0 | 0 | 0 | 0 |
+| | A | B | C | D | E | F |
+| --- | --- | --- | --- | --- | --- | --- |
+| Commit | `5173290` | `1b98777` | `dc38ced` | `dc38ced` | `c05c37c` | `c05c37c` |
+| Mode | lease | confirm | lease | confirm | lease | confirm |
+| Seed | 61873 | 29054 | 947201 | 355108 | 118342 | 664019 |
+| Cores | 4 | 5 | 5 | 4 | 5 | 8 |
+| Answers equal to the model | 630,320 | 455,931 | 631,240 | 326,063 | 612,253 | 496,689 |
+| Tips, branch switches | 1,556, 131 | 1,564, 116 | 1,670, 119 | 1,827, 127 | 1,476, 96 | 1,491, 96 |
+| P3: last answered request, after the cut | 1.17 s | none | 1.15 s | none | 1.15 s | none |
+| Slowest reply of a running replica | 1.18 s | 0.79 s | 0.95 s | 1.34 s | 0.81 s | 0.97 s |
+| P4: median and worst of 12 | 1.17, 1.82 s | 0.56, 1.26 s | 1.18, 1.81 s | 0.70, 1.94 s | 1.17, 1.75 s | 0.60, 1.32 s |
+| Abandoned tips exported, all intact | 395 | 365 | 338 | 367 | 298 | 290 |
+| Violations | 0 | 0 | 0 | 0 | 0 | 0 |
 
-P4's time runs from the fault until a client sees the first block published after it, or a newer one, so it covers both
-of the promise's clocks. The worst case in A was a paused replica with the leader paused 0.5 s later.
+## Thirteen machines
 
-In A and B together, the other promises held over 126,543 JSON-RPC requests (279,173 calls of 7 methods), 7,714 `tip` and
-434 `fork` events, 1,038 abandoned cursors, 523 answers to `?wait=tip` and 7,649 malformed requests. With a quorum, the
-longest silence was 0.35 s. The slowest refusal by a running replica took 1.82 s, against a limit of 2 s.
+Eight one-core replicas, three coordinator nodes, the feed and a client each had a virtual machine, with mutual TLS, for
+about 11 core-hours. Partitions dropped packets between machines, and power loss dropped unsynced writes. Datagrams sent
+every 50 ms between the hosts showed when each fault really began.
 
-G had no violation in 314,040 answers. P4 took 2.03 s at worst over 16 faults, and all 792 tips were exported intact.
+| | M1 | M2 | M3 |
+| --- | --- | --- | --- |
+| Commit, mode, seed | `5173290`, lease, 730211 | `1b98777`, confirm, 190557 | `dc38ced`, lease, 86413 |
+| Partitions (one-way), power losses (of everything) | 7 (4), 3 (2) | 5 (3), 3 (2) | 4 (2), 2 (2) |
+| Answers equal to the model | 957,853 | 200,611 | 263,368 |
+| P3: last answered request, after the cut | 1.10 s | none | 1.27 s |
+| P4: faults timed, worst | 7, 1.78 s | 5, 1.42 s | 3, 2.03 s |
+| Every replica back after a power loss of everything | 11.6 s; **never** | 8.8 s; 11.0 s | 8.5 s; 8.6 s |
+| Abandoned tips exported, all intact | 344 | 160 | 136 |
 
-In C, D and E, every request that failed did so with no quorum or most replicas down. A further 10, 35 and 2 faults were
-not timed for P4, because the tip was allowed to wait or no block was published during them.
+The last power loss of each run brought all three coordinator nodes back with disks 10 s old. In M1 the check had not
+synced its backups, so all three logs came back empty, and the fleet refused as documented. M2 and M3 took their tips back
+from the replicas. Nothing else was reported.
 
-## Memory, threads and descriptors
+## Old disks
 
-They were level over the soak. Each cell is the highest sample of any node in that role, in each five minutes.
+These six runs came from reading `RollCall` for cases that it would miss. In each, everything is killed, all three
+coordinator disks go back, and the replicas that know better start late. There are five replicas, under leases.
+
+| Commit | The replicas that start first | The rest follow after | Result |
+| --- | --- | --- | --- |
+| `5173290` | 2 with old disks | 12 s | **2,181 observations of a tip 33 blocks back.** The roll call gave up after 4 s. |
+| `5173290` | 3 with old disks | 2 s | Kept, though nothing in the code ensures it |
+| `dc38ced` | 2 with old disks | 12 s | Kept: the roll call no longer gives up |
+| `dc38ced` | 3 with **good** disks, cut off for the last 6 s | 15 s | **6,984 observations of older tips.** Epochs were used twice, and a tip served meanwhile could no longer be exported once the newer chain was adopted. |
+| `dc38ced` | 1 with a disk older than the backup, made while 2 were present | 15 s | Kept: it served nothing |
+| `dc38ced` | The same, with a disk as new as the backup | 15 s | **3,279 observations of a tip 127 blocks back** |
+
+The roll call takes every tip to have reached half of the fleet that the old log knew. But once replicas are gone, a tip
+needs only `--min-copies`, and the fleet may have grown since. No running node knows better in those cases. Only waiting
+for nearly all replicas would close the first, at a cost after every outage. So after restoring coordinator disks, start
+every replica before the coordinator nodes.
+
+## The soak
+
+`tipfleet chaos --power-loss --seed 5820417 --duration 31m` ran `1b98777` on 8 cores, under leases: 181 episodes and
+5,611,234 answers. P1, P2 and P5 were kept. **P3, P4 and `SERVICE` were reported broken.**
+
+After two of seven power losses of all or nearly all nodes, replicas kept ten requests waiting for 2.0 to 2.7 s, and
+11,218 requests failed despite retries while the fleet should have served. Nine cold JVMs shared the cores, and the
+replicas were serving while their warm-up, which took 19 to 33 s, still ran.
+
+To see whether that was new, a fresh fleet lost power eight times in a row, on each of two sets of 8 cores:
+
+| | `72ca673` | `c05c37c` |
+| --- | --- | --- |
+| Serving after the last node's start | 9.6 to 14.3 s | 5.2 to 8.7 s |
+| Slowest refusal | 0.98 s | 1.47 s |
+| Refusals as `overloaded` | 0 | 1,843 |
+| Violations in 16 restarts | 0 | 0 |
+
+So replicas now return sooner and colder, but this did not reproduce the failure. The soak's two bad restarts were also
+its slowest, so other work on the machine may have had a part; that was not measured. On real machines, with a core for
+each replica and a lighter load, no reply took a second.
+
+### False alarms for P4
+
+All seven lay in an outage of the feed, and by the replicas' logs none held the block until the feed was back. The checker
+had set aside three of the five logs for the whole run, as it does when a clock step is followed by any later restart. It
+then assumed that those three held each block after 2 s. Given the same record without the clock steps, in none of which
+a replica started, it uses all five logs and finds P4 kept. Over 69 faults, a replica let go after 0.98 s at the median and
+1.67 s at worst.
+
+### Memory, threads and descriptors
+
+Each cell is the highest sample of any node in that role, in each sixth of the soak.
 
 | | 1 | 2 | 3 | 4 | 5 | 6 |
 | --- | --- | --- | --- | --- | --- | --- |
-| Replica: anonymous MiB | 419 | 422 | 434 | 427 | 435 | 428 |
-| Replica: threads | 55 | 59 | 62 | 58 | 61 | 54 |
-| Replica: descriptors | 1,902 | 2,735 | 3,197 | 3,198 | 3,205 | 3,202 |
-| Coordinator: anonymous MiB | 213 | 208 | 211 | 217 | 206 | 232 |
-| Coordinator: threads | 45 | 47 | 46 | 46 | 44 | 46 |
-| Coordinator: descriptors | 84 | 84 | 84 | 83 | 84 | 84 |
-| Feed: anonymous MiB | 504 | 505 | 364 | 304 | 430 | 269 |
-| Feed: threads | 47 | 46 | 47 | 48 | 48 | 48 |
-| Feed: descriptors | 107 | 105 | 103 | 107 | 105 | 102 |
+| Replica: anonymous MiB | 312 | 329 | 326 | 322 | 329 | 354 |
+| Replica: threads | 57 | 59 | 62 | 63 | 62 | 60 |
+| Replica: descriptors | 1,837 | 2,826 | 3,200 | 3,219 | 3,225 | 3,227 |
+| Coordinator: anonymous MiB | 199 | 196 | 196 | 192 | 222 | 187 |
+| Coordinator: threads | 44 | 46 | 45 | 44 | 46 | 44 |
+| Coordinator: descriptors | 85 | 84 | 84 | 83 | 85 | 84 |
+| Feed: anonymous MiB | 306 | 456 | 319 | 442 | 454 | 450 |
+| Feed: threads | 47 | 48 | 47 | 47 | 47 | 47 |
+| Feed: descriptors | 105 | 106 | 106 | 107 | 106 | 103 |
 
-A replica's descriptors rise with history until its cache of 2,048 block files is full. Those near 3,200 had about 2,060
-block files and 1,045 sockets open; the load client opens up to 1,024 connections to a replica.
+A replica's descriptors rise until its cache of 2,048 block files is full. No process lived longer than 302 s, so this
+shows that little grows across restarts, and would miss a slow leak.
 
-The soak's faults restart nodes: the longest life was 234 s for a replica, 285 s for the feed and 1,177 s for a
-coordinator node. So it shows that nothing grows across restarts, and would miss a slow leak in a replica.
+## Changes to tests and checkers since `72ca673`
 
-Run F was added for that reason. It had no violation in 1,372,749 answers, and P4 took 1.50 s at worst over 33 faults.
-Threads, descriptors and the feed's memory levelled off. **A replica's memory did not**: by sixths of the run, its median
-was 333, 345, 358, 368, 377 and 391 MiB, while its data grew to about 110 MB. RocksDB's cache, which is bounded at
-256 MiB, filling up would fit that, but the cause was not established. A coordinator node went from 77 to 81 MiB. An
-hour or more without restarts would settle it.
+| Change | Verdict |
+| --- | --- |
+| P4 by the replicas' logs | True to P4, which lets the tip wait while most replicas lack a block. Stricter for quick fleets and slow ledgers. **Laxer** for slow imports: 15 s, where it was 5 s. It also excuses the wait for a lower branch, which is not one of P4's three reasons. A pass is therefore not comparable with an earlier failure. It raises the false alarms above. |
+| `ReplicaRecoveryIT` | Stricter on the log, and true to P5 in expecting the tips back. **Weaker** in that no real process is now seen to refuse with `epoch_regressed`; only `ReplicaSessionTest` covers that. |
+| `StoreDamageTest`, the digest case removed | Fair. The relay is the only way in for received bytes, and `RelayTest` covers a corrupt chunk. Runs A to F corrupted real packets and got no wrong answer. |
+| `StoreDamageTest`, the bit flipped at a half | As strict: it must still see a refusal, one report and a rebuild. |
+| `WarmUpTest` | **Weaker**: nothing now checks that a failed warm-up ends quietly. |
+| `OldDisksTest`, the lone replica | Stricter for P5. The fleet now refuses where it once served, which `SERVICE` allows below half. |
+| `OverloadTest`, `FeedNodeTest`, `FrontDoorIT`, `CoordinatorFaultsIT`, `UpFleet`, `LoadIT` | The same assertions, with an injected clock, waits for conditions, or the quick compiler. |
+| Both read modes, the simulation, Raft's random faults, `StoreModelTest` | Stricter. A new kind of fault changes what each of Raft's seeds plays. |
 
-## Seen on the way
+## What the earlier check taught
 
-- A fork to a lower height makes the tip wait, by design for up to 2.5 s ([protocol](../docs/protocol.md)). P4's list of
-  reasons to wait does not name it. The own checker would have allowed such a fault 5 s; none needed even 3 s.
-- A coordinator node whose disk is full ends with an error, and the others carry on. It must be started again.
-- A replica that missed an abandoned tip logs its file as "damaged" before it fetches it. Nothing was damaged.
+It found no violation in seven runs on one machine, up to `b524cf6`, and its soak on 8 cores passed six restarts of
+everything. It never gave more than one coordinator node an old disk, and its own recorder had no partitions. It showed
+that a soak which restarts nodes hides slow leaks: in 7 minutes without restarts, a replica grew from 333 to 391 MiB. It
+also saw a coordinator node end on a full disk, which is mended.
 
 ## Not checked
 
-- Real machines: none were available for this check. Partitions and power loss were the fault runner's, on one host.
-  So this check does not clear the failures of P4 on 83 machines in [the record of those runs](real-machines.md).
-- The own recorder has no partitions, stalls or power loss, so the stream and full JSON-RPC were checked only under
-  kills, pauses, lost disks and a lost quorum.
-- More than 5 replicas, 5 coordinator nodes, mutual TLS between hosts, the balancers, the Ethereum follower,
-  `eth_getLogs`, caching, the size limits, and every figure for speed.
+- Full-size blocks, more than 8 replicas, 5 coordinator nodes, and every figure for speed.
+- `c05c37c` on real machines or in a soak. It differs from the soak's commit in the roll call and the handover's timing.
+- The balancers, the Ethereum follower, `eth_getLogs`, caching and the size limits.
 - Drifting or frozen monotonic clocks, slow disks and torn sectors.
