@@ -76,8 +76,7 @@ The host was shared, with a load of 30 to 90 on 32 cores, so wall times here are
   thread and a plain `read` does not. On one core, a cold read for a rebuilding peer would have delayed the live block's
   sync. Hashing now has one low-priority thread.
 
-## Left open
+## Afterwards
 
-Nothing here was measured on separate machines. The feed's four sinks are fixed while they serve, so if exactly those
-four stop taking blocks, nobody gets one and nobody is benched. The leader could move the feed's edges when a block has
-no holder after a second.
+Nothing here was measured on separate machines. On those, the processor was the limit and not the links, and the gap between
+offers became 20 ms: see [pacing-blocks.md](pacing-blocks.md).

@@ -11,9 +11,10 @@ import tipfleet.protocol.message.ToCoordinator.Memory;
  * has gone back in time, and nothing in a log shows that. But replicas remember the newest chain that they have heard.
  *
  * <p>Disks go back only across a restart, which outlasts a lease. So one replica that was in contact until just now
- * vouches for the log, and an ordinary failover waits for nobody. Otherwise so many must be heard
- * that one of them has held the last tip, however long that takes; only an operator can go on without them, by draining
- * them. A newer chain that any replica brings, then or later, is adopted.
+ * vouches for the log, and an ordinary failover waits for nobody. Otherwise most of the fleet that the log knows must
+ * be heard, however long that takes; only an operator can go on without them, by draining them. One of those has heard of
+ * the last tip, unless the fleet changed by half after the log's time. A newer chain that any replica brings, then or
+ * later, is adopted.
  */
 final class RollCall {
     private final long term;
