@@ -2,6 +2,7 @@ package tipfleet.check;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -11,7 +12,7 @@ import tipfleet.record.Holding;
 
 /**
  * When the live replicas came to hold each block, or a newer one, by their own logs. The leader has no say in it. A
- * replica without a usable log is taken to need {@link Limits#IMPORT}.
+ * replica without a usable log is taken to need {@link Limits#IMPORT} in which nothing, such as a dead feed, may stop it.
  */
 final class Spread {
     /**
@@ -25,6 +26,7 @@ final class Spread {
     private final Run run;
     private final Conditions conditions;
     private final ToLongFunction<Published> arrival;
+    private final List<Period> importsMayWait;
     private final Map<String, long[]> heldSinceByOrder = new HashMap<>();
     private final Map<Published, Held> known = new HashMap<>();
 
@@ -32,6 +34,7 @@ final class Spread {
         this.run = run;
         this.conditions = conditions;
         this.arrival = arrival;
+        importsMayWait = conditions.tipMayWait();
         int blocks = run.ledger().blocks().size();
         for (Holding holding : run.holdings()) {
             int order = run.ledger().order(holding.block());
@@ -66,7 +69,7 @@ final class Spread {
                         heldSinceByOrder.entrySet().stream()
                                 .filter(replica -> !absent.contains(replica.getKey()))
                                 .mapToLong(replica -> replica.getValue()[block.order()]),
-                        LongStream.range(0, unlogged).map(_ -> arrival.applyAsLong(block) + Limits.IMPORT))
+                        LongStream.range(0, unlogged).map(_ -> assumedHeld(block)))
                 .sorted()
                 .toArray();
         int copies = Math.min(Limits.DURABLE_COPIES, Math.max(run.log().replicas(), witnesses()));
@@ -74,6 +77,16 @@ final class Spread {
         return enough > times.length
                 ? new Held(Fault.NEVER, Fault.NEVER)
                 : new Held(times[enough - 1], times[times.length - 1]);
+    }
+
+    private long assumedHeld(Published block) {
+        long start = arrival.applyAsLong(block);
+        for (Period wait : importsMayWait) {
+            if (wait.overlaps(new Period(start, start + Limits.IMPORT))) {
+                start = wait.end();
+            }
+        }
+        return start + Limits.IMPORT;
     }
 
     private static long[] never(int length) {
