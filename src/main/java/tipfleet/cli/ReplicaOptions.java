@@ -42,7 +42,7 @@ final class ReplicaOptions {
 
     @Option(
             names = "--warm-up",
-            defaultValue = "5s",
+            defaultValue = "9s",
             paramLabel = "TIME",
             description =
                     "How long after its start a replica may wait for its code to be compiled, before it joins a fleet that is serving. 0s turns the warm-up off.")

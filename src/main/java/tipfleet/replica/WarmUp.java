@@ -19,6 +19,9 @@ import tipfleet.node.LowPriority;
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
+    /** A replica waits for this much work and not for a time, because a short wait leaves a starved process cold. */
+    private static final int ROUNDS_BEFORE_JOINING = 2000;
+
     /** Code that runs once a round has reached the optimising compiler by then, at the replica's thresholds. */
     private static final int FEWEST_ROUNDS = 4000;
 
@@ -32,6 +35,7 @@ public final class WarmUp implements AutoCloseable {
     private final Thread thread =
             LowPriority.threads("warm-up", Priorities.WARM_UP_NICE).newThread(this::run);
     private final long joinByNanos;
+    private volatile boolean warmEnough;
     private volatile boolean over;
 
     private WarmUp(Duration longestWait) {
@@ -50,7 +54,7 @@ public final class WarmUp implements AutoCloseable {
 
     /** Whether a replica should still leave its requests to the others. */
     boolean isWorthWaitingFor() {
-        return !over && System.nanoTime() - joinByNanos < 0;
+        return !over && !warmEnough && System.nanoTime() - joinByNanos < 0;
     }
 
     /** Gives the rehearsal a moment to delete its files. It shares nothing with any replica. */
@@ -84,6 +88,7 @@ public final class WarmUp implements AutoCloseable {
             for (int round = 0; round < ROUNDS_PER_CHECK && !over; round++, rounds++) {
                 rehearsal.round();
             }
+            warmEnough = rounds >= ROUNDS_BEFORE_JOINING;
             quiet = compiler.getTotalCompilationTime() - compiledMillis < QUIET_MILLIS;
         }
         return rounds;
