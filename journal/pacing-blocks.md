@@ -72,3 +72,16 @@ Pacing uploads evened them out, from 65 MB at the busiest replica to 42, and gai
 the quickest first, gained nothing on 15 replicas either. A slower pace no longer removes the stolen time, so some of it is
 probably other machines on the same hosts. The same code on the same 15 machines gave a p99 of 6.1 ms, and 11.8 ms ten minutes
 later, while a hundred more were starting. Differences of that size between single runs mean little.
+
+On 400 replicas, again 30 s each and while more machines were starting:
+
+| | Stolen, for a block | p99 | p99.9 | Tip lag p50 |
+| --- | --- | --- | --- | --- |
+| Full speed | 146 | 33.3 | 48.9 | 1,248 |
+| As kept | 124 | 27.4 | 39.4 | 1,330 |
+
+There a block takes 0.9 s even at full speed, so the widest gap hardly binds. We kept pacing for its large gain on quieter hosts, and
+its small cost here. **The target of 10 ms is missed at 400.** A block and the queries beside it cost such a machine about 0.8 s of
+processor time, of which the relay's thread is 0.13 s; the tunnel, the kernel and the disk are most of the rest. Fewer bytes would
+help, but a block file is nearly all hashes and random data, and zstd saves 11%. What we would try next is to keep queries away
+from a replica while it receives, which needs the fleet to receive in turns and so costs lag.
