@@ -65,11 +65,12 @@ final class Spread {
         long absentUnlogged =
                 absent.stream().filter(id -> !heldSinceByOrder.containsKey(id)).count();
         long unlogged = Math.max(0, run.log().replicas() - witnesses() - absentUnlogged);
+        long assumed = assumedHeld(block);
         long[] times = LongStream.concat(
                         heldSinceByOrder.entrySet().stream()
                                 .filter(replica -> !absent.contains(replica.getKey()))
                                 .mapToLong(replica -> replica.getValue()[block.order()]),
-                        LongStream.range(0, unlogged).map(_ -> assumedHeld(block)))
+                        LongStream.range(0, unlogged).map(_ -> assumed))
                 .sorted()
                 .toArray();
         int copies = Math.min(Limits.DURABLE_COPIES, Math.max(run.log().replicas(), witnesses()));
@@ -80,11 +81,16 @@ final class Spread {
     }
 
     private long assumedHeld(Published block) {
-        long start = arrival.applyAsLong(block);
+        long arrived = arrival.applyAsLong(block);
+        long start = arrived;
         for (Period wait : importsMayWait) {
             if (wait.overlaps(new Period(start, start + Limits.IMPORT))) {
                 start = wait.end();
             }
+        }
+        // Once any replica has the block, the others can get it from there.
+        for (long[] since : heldSinceByOrder.values()) {
+            start = Math.min(start, Math.max(arrived, since[block.order()]));
         }
         return start + Limits.IMPORT;
     }

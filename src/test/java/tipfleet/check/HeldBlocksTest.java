@@ -111,6 +111,14 @@ class HeldBlocksTest {
     }
 
     @Test
+    void aDeadFeedExcusesReplicasWithoutLogsUntilAnotherHoldsTheBlock() throws IOException {
+        assertThat(feedDownAndTipHeldUntil(28.2, 28.1).anyBroken()).isFalse();
+        assertThat(feedDownAndTipHeldUntil(38, 28.1).with(Verdict.Status.BROKEN))
+                .containsExactly(P4);
+        assertThat(feedDownAndTipHeldUntil(28.2, 0).with(Verdict.Status.BROKEN)).containsExactly(P4);
+    }
+
+    @Test
     void aReplicaThatStartedUnderASteppedClockIsNoWitness() throws IOException {
         ImaginedRun run =
                 killed().at(2, "clock-step replica-0").at(3, "kill replica-0").at(4, "heal replica-0");
@@ -134,6 +142,15 @@ class HeldBlocksTest {
     private static Imports slowUntil(double second, Integer... replicas) {
         return (replica, published) -> Math.max(
                 QUICK.heldAt(replica, published), List.of(replicas).contains(replica) && published >= 20 ? second : 0);
+    }
+
+    private Report feedDownAndTipHeldUntil(double second, double oneHoldsAt) throws IOException {
+        return run().at(20, "kill feed-0")
+                .at(28, "heal feed-0")
+                .at(28, "ready feed-0")
+                .withLogs((replica, published) ->
+                        replica == 0 ? slowUntil(oneHoldsAt, 0).heldAt(0, published) : NEVER)
+                .check((_, s) -> rightAnswer(between(s, 20, second) ? 20 : s));
     }
 
     private ImaginedRun run() {
