@@ -62,3 +62,9 @@ alike and also raise its other threads, so the replica finds C2's thread in `/pr
 - Compiled code is still thrown away some 40 times in the first minute, at branches that the rehearsal never takes: a cursor on
   an abandoned block, a first read from disk. Turning speculation off gave p99s of 13 and 1,065 ms at 20,000 requests/s, against
   8 and 1,524 ms. That shows nothing, so it stays on.
+
+## Five seconds were too few for a starved process
+
+A soak with power losses broke P3 and `SERVICE` after two restarts of the whole fleet, on crowded cores where the warm-up took up to 38 s
+([final-check.md](final-check.md)). Replicas had joined after their 5 s, cold. A replica now waits for 2,000 rounds, or 9 s. On a core of its own
+it serves after 6.8, 7.1 and 10.7 s in three restarts. The failure was never reproduced, so we do not know that this was its cause.
