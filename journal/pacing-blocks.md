@@ -85,3 +85,18 @@ its small cost here. **The target of 10 ms is missed at 400.** A block and the q
 processor time, of which the relay's thread is 0.13 s; the tunnel, the kernel and the disk are most of the rest. Fewer bytes would
 help, but a block file is nearly all hashes and random data, and zstd saves 11%. What we would try next is to keep queries away
 from a replica while it receives, which needs the fleet to receive in turns and so costs lag.
+
+## What it all cost on one machine
+
+`./tipfleet bench --duration 30s --warm-up 15s` on a quiet 32-core machine, the two commits in turn. The later one also has the work on
+starting, merging and overload.
+
+| | `72ca673` | `ffd703e` |
+| --- | --- | --- |
+| Wait, p99 in the worst 10 s, ms | 3.6, 2.0, 1.7 | 1.8, 1.8, 1.8 |
+| Tip lag p50, ms | 293, 191, 193 | 163, 166, 174 |
+| Tip lag p99, ms | 328, 227, 219 | 189, 187, 193 |
+| Requests/s on one core | 16,200, 11,800, 15,600 | 20,000, 16,800, 16,200 |
+
+The lag is lower in every run. The ranges of the rate touch, so that gain is likely and not shown. One run of the later commit had a p99.9 of 35 ms, against
+4 to 8 ms in the other five.
