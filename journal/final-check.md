@@ -2,15 +2,15 @@
 
 A second model, which wrote none of the product, recorded what clients sent and got while nodes failed, and held the
 record against each promise. Local runs were pinned to cores of their own on a 32-core machine whose disk and other cores
-were shared, so times are upper figures. The last commit checked is `c05c37c`.
+were shared, so times are upper figures. The last fleet checked is `ffd703e`, and the last checker `7d69c97`.
 
-**Its nine main runs, on one machine and on 13, broke no promise in 4.6 million answers. The check as a whole is not clean:**
+**Its eleven main runs, on one machine and on 13, broke no promise in 5.6 million answers. The check as a whole is not clean:**
 
 | Finding | State |
 | --- | --- |
-| [Old disks on every coordinator node](#old-disks) moved the tip back, in three ways | One is fixed. Two remain, and break P2 and P5 as they are worded. |
-| [The soak](#the-soak) broke P3's 2 s and `SERVICE` just after two restarts of the whole fleet | Open; not reproduced in 16 more |
-| The soak's seven P4 alarms were [false](#false-alarms-for-p4) | A defect of `tipfleet check`, open at `c05c37c` |
+| [Old disks on every coordinator node](#old-disks) moved the tip back, in three ways | One is fixed. Two remain, and break P2 and P5 as they are worded. [The promises](../docs/promises.md) now state them. |
+| [The soak](#the-soak) broke P3's 2 s and `SERVICE` just after two restarts of the whole fleet | The warm-up was changed, and [the soak repeated](#the-soak-again); it had not ended when this was written. |
+| The soak's seven P4 alarms were [false](#false-alarms-for-p4) | A defect of `tipfleet check`, fixed. The first fix was too lax in one case, which is fixed too. |
 
 ## What is promised
 
@@ -55,19 +55,19 @@ Each run has 5 replicas, 3 coordinator nodes and the same 34 episodes, in the se
   of each role, damage files that a wiped replica then copies, corrupt block packets, flood a replica, stop nodes,
   or kill everything.
 
-| | A | B | C | D | E | F |
-| --- | --- | --- | --- | --- | --- | --- |
-| Commit | `5173290` | `1b98777` | `dc38ced` | `dc38ced` | `c05c37c` | `c05c37c` |
-| Mode | lease | confirm | lease | confirm | lease | confirm |
-| Seed | 61873 | 29054 | 947201 | 355108 | 118342 | 664019 |
-| Cores | 4 | 5 | 5 | 4 | 5 | 8 |
-| Answers equal to the model | 630,320 | 455,931 | 631,240 | 326,063 | 612,253 | 496,689 |
-| Tips, branch switches | 1,556, 131 | 1,564, 116 | 1,670, 119 | 1,827, 127 | 1,476, 96 | 1,491, 96 |
-| P3: last answered request, after the cut | 1.17 s | none | 1.15 s | none | 1.15 s | none |
-| Slowest reply of a running replica | 1.18 s | 0.79 s | 0.95 s | 1.34 s | 0.81 s | 0.97 s |
-| P4: median and worst of 12 | 1.17, 1.82 s | 0.56, 1.26 s | 1.18, 1.81 s | 0.70, 1.94 s | 1.17, 1.75 s | 0.60, 1.32 s |
-| Abandoned tips exported, all intact | 395 | 365 | 338 | 367 | 298 | 290 |
-| Violations | 0 | 0 | 0 | 0 | 0 | 0 |
+| | A | B | C | D | E | F | G | H |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Commit | `5173290` | `1b98777` | `dc38ced` | `dc38ced` | `c05c37c` | `c05c37c` | `ffd703e` | `ffd703e` |
+| Mode | lease | confirm | lease | confirm | lease | confirm | lease | confirm |
+| Seed | 61873 | 29054 | 947201 | 355108 | 118342 | 664019 | 402917 | 783560 |
+| Cores | 4 | 5 | 5 | 4 | 5 | 8 | 6 | 6 |
+| Answers equal to the model | 630,320 | 455,931 | 631,240 | 326,063 | 612,253 | 496,689 | 597,994 | 473,029 |
+| Tips, branch switches | 1,556, 131 | 1,564, 116 | 1,670, 119 | 1,827, 127 | 1,476, 96 | 1,491, 96 | 1,499, 114 | 1,603, 125 |
+| P3: last answered request, after the cut | 1.17 s | none | 1.15 s | none | 1.15 s | none | 1.14 s | none |
+| Slowest reply of a running replica | 1.18 s | 0.79 s | 0.95 s | 1.34 s | 0.81 s | 0.97 s | 0.94 s | 0.73 s |
+| P4: median and worst of 12 | 1.17, 1.82 s | 0.56, 1.26 s | 1.18, 1.81 s | 0.70, 1.94 s | 1.17, 1.75 s | 0.60, 1.32 s | 1.19, 1.86 s | 0.61, 1.20 s |
+| Abandoned tips exported, all intact | 395 | 365 | 338 | 367 | 298 | 290 | 323 | 397 |
+| Violations | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 
 ## Thirteen machines
 
@@ -138,6 +138,21 @@ then assumed that those three held each block after 2 s. Given the same record w
 a replica started, it uses all five logs and finds P4 kept. Over 69 faults, a replica let go after 0.98 s at the median and
 1.67 s at worst.
 
+Since `c1ca68e`, the assumed 2 s begin only after a time in which the tip may wait. That checker finds P4 kept in the same
+record, and reports P3 and `SERVICE` as before. To see whether it had become lax, six held tips were planted in made-up
+records, each with all five logs and with only two:
+
+| The tip is held | `c05c37c` | `c1ca68e` | `7d69c97` |
+| --- | --- | --- | --- |
+| 6 s, with no fault | caught | caught | caught |
+| 6 s, from 3 s after an outage of the feed, or from its end | caught | caught | caught |
+| 6 s, from the return of a quorum | caught | caught | caught |
+| 10 s, and the feed dies after 3 s | caught | caught | caught |
+| 10 s, and the feed dies after 1.5 s | caught | **missed with two logs** | caught |
+
+`7d69c97` ends the excuse once any replica's log shows the block. The first soak's record was gone by then. With logs set
+aside, the checker still guesses 2 s for an import; with all of them, neither change has any effect.
+
 ### Memory, threads and descriptors
 
 Each cell is the highest sample of any node in that role, in each sixth of the soak.
@@ -157,13 +172,21 @@ Each cell is the highest sample of any node in that role, in each sixth of the s
 A replica's descriptors rise until its cache of 2,048 block files is full. No process lived longer than 302 s, so this
 shows that little grows across restarts, and would miss a slow leak.
 
+## The soak again
+
+Since `ffd703e`, a replica joins after 2,000 rounds of its warm-up or 9 s, where it waited 5 s. The rule only delays a
+replica's first report, so it cannot change an answer. No test covers it, and a starved replica still joins cold after 9 s.
+
+The same command ran `ffd703e` once, on 8 cores, while other work kept the whole machine 19 to 93% busy.
+It had not ended when this was written.
+
 ## Changes to tests and checkers since `72ca673`
 
 | Change | Verdict |
 | --- | --- |
-| P4 by the replicas' logs | True to P4, which lets the tip wait while most replicas lack a block. Stricter for quick fleets and slow ledgers. **Laxer** for slow imports: 15 s, where it was 5 s. It also excuses the wait for a lower branch, which is not one of P4's three reasons. A pass is therefore not comparable with an earlier failure. It raises the false alarms above. |
+| P4 by the replicas' logs | True to P4, which lets the tip wait while most replicas lack a block. Stricter for quick fleets and slow ledgers. **Laxer** for slow imports: 15 s, where it was 5 s. It also excuses the wait for a lower branch, which is not one of P4's three reasons. A pass is therefore not comparable with an earlier failure. It raised the false alarms above. |
 | `ReplicaRecoveryIT` | Stricter on the log, and true to P5 in expecting the tips back. **Weaker** in that no real process is now seen to refuse with `epoch_regressed`; only `ReplicaSessionTest` covers that. |
-| `StoreDamageTest`, the digest case removed | Fair. The relay is the only way in for received bytes, and `RelayTest` covers a corrupt chunk. Runs A to F corrupted real packets and got no wrong answer. |
+| `StoreDamageTest`, the digest case removed | Fair. The relay is the only way in for received bytes, and `RelayTest` covers a corrupt chunk. Runs A to H corrupted real packets and got no wrong answer. |
 | `StoreDamageTest`, the bit flipped at a half | As strict: it must still see a refusal, one report and a rebuild. |
 | `WarmUpTest` | **Weaker**: nothing now checks that a failed warm-up ends quietly. |
 | `OldDisksTest`, the lone replica | Stricter for P5. The fleet now refuses where it once served, which `SERVICE` allows below half. |
@@ -180,6 +203,6 @@ also saw a coordinator node end on a full disk, which is mended.
 ## Not checked
 
 - Full-size blocks, more than 8 replicas, 5 coordinator nodes, and every figure for speed.
-- `c05c37c` on real machines or in a soak. It differs from the soak's commit in the roll call and the handover's timing.
+- `ffd703e` on real machines, and a soak under `confirm`. The six runs with old disks were not repeated; the roll call has not changed since.
 - The balancers, the Ethereum follower, `eth_getLogs`, caching and the size limits.
 - Drifting or frozen monotonic clocks, slow disks and torn sectors.
