@@ -9,7 +9,7 @@ were shared, so times are upper figures. The last fleet checked is `ffd703e`, an
 | Finding | State |
 | --- | --- |
 | [Old disks on every coordinator node](#old-disks) moved the tip back, in three ways | One is fixed. Two remain, and break P2 and P5 as they are worded. [The promises](../docs/promises.md) now state them. |
-| [The soak](#the-soak) broke P3's 2 s and `SERVICE` just after two restarts of the whole fleet | The warm-up was changed, and [the soak repeated](#the-soak-again); it had not ended when this was written. |
+| [The soak](#the-soak) broke P3's 2 s and `SERVICE` just after two restarts of the whole fleet | The warm-up was changed, and [the same soak](#the-soak-again) then passed, in its one run. |
 | The soak's seven P4 alarms were [false](#false-alarms-for-p4) | A defect of `tipfleet check`, fixed. The first fix was too lax in one case, which is fixed too. |
 
 ## What is promised
@@ -177,8 +177,21 @@ shows that little grows across restarts, and would miss a slow leak.
 Since `ffd703e`, a replica joins after 2,000 rounds of its warm-up or 9 s, where it waited 5 s. The rule only delays a
 replica's first report, so it cannot change an answer. No test covers it, and a starved replica still joins cold after 9 s.
 
-The same command ran `ffd703e` once, on 8 cores, while other work kept the whole machine 19 to 93% busy.
-It had not ended when this was written.
+The same command ran `ffd703e` once, on 8 cores, while other work kept the whole machine 6 to 93% busy.
+**It kept every promise**, by its own checker and by that of `7d69c97`.
+
+| | `1b98777` | `ffd703e` |
+| --- | --- | --- |
+| Episodes, answers | 181, 5,611,234 | 195, 5,813,099 |
+| P3: requests kept waiting for over 2 s | 10 | 0 |
+| Requests that failed while the fleet should have served | 11,218 | 0 |
+| Refusals as `overloaded` | 17,507 | 769 |
+| Serving after seven power losses of all or nearly all nodes | 6.5 to 14.5 s | 6.0 to 9.5 s |
+| Longest warm-up | 33 s | 22 s |
+| P4: faults timed, median and worst | 69, 0.98 and 1.67 s | 83, 0.98 and 1.63 s |
+
+One pass does not prove the cure: the failure had not shown in 16 restarts before the change either, and the machine's other
+load differed. Again only two of the five replicas' logs were used.
 
 ## Changes to tests and checkers since `72ca673`
 
