@@ -45,8 +45,10 @@ final class Injector {
     void inject(Step step, List<LocalNode> nodes, RandomGenerator random) throws IOException, InterruptedException {
         if (step.kind() == FaultKind.CLOCK_STEP) {
             stepClocks(nodes, step.amount());
+            log.began(FaultKind.CLOCK_STEP, ids(nodes));
             Thread.sleep(step.lasts());
             stepClocks(nodes, Duration.ZERO);
+            log.clocksRight(ids(nodes));
             return;
         }
         supervisor.handOver(nodes, step.kind());
@@ -74,7 +76,6 @@ final class Injector {
     private void stepClocks(List<LocalNode> nodes, Duration offset) throws IOException, InterruptedException {
         LOG.info("clock-step {} to {} s off", nodes, offset.toSeconds());
         Tasks.together(nodes, node -> testbed.setClock(node, offset));
-        log.began(FaultKind.CLOCK_STEP, ids(nodes));
     }
 
     /** Returns once the fault has taken effect, so that the time logged for it is never too early. */

@@ -24,11 +24,13 @@ final class Conditions {
     /** A time in which a node may not have been doing its part. */
     record Impairment(String node, FaultKind kind, Period period) {}
 
+    private final Run run;
     private final FaultLog log;
     private final List<Impairment> impairments = new ArrayList<>();
     private final TreeSet<Long> turningPoints = new TreeSet<>();
 
     Conditions(Run run) {
+        this.run = run;
         log = run.log();
         for (Fault fault : log.faults()) {
             turningPoints.add(fault.startMicros());
@@ -69,16 +71,33 @@ final class Conditions {
                 .collect(Collectors.toSet());
     }
 
-    /** A process reads the wall clock once, so a step spoils its times only if it starts afterwards. */
-    boolean mayHaveStartedWithWrongClock(String node) {
+    /**
+     * The lives of the node's processes that may have started under a stepped clock, each with the outage before it. A
+     * process reads the wall clock once, before it takes part, so a later step does not spoil its times.
+     */
+    List<Period> livesWithWrongClock(String node) {
         List<Fault> own = log.faults().stream()
                 .filter(fault -> fault.nodes().contains(node))
                 .toList();
-        return own.stream()
-                .filter(step -> step.kind() == FaultKind.CLOCK_STEP)
-                .anyMatch(step -> own.stream()
-                        .anyMatch(fault -> fault.kind().endsProcess()
-                                && fault.endMicros(node) >= step.startMicros() - Limits.RETURN));
+        List<Period> stepped = own.stream()
+                .filter(fault -> fault.kind() == FaultKind.CLOCK_STEP)
+                .map(step -> new Period(step.startMicros() - ONSET, step.endMicros(node)))
+                .toList();
+        List<Fault> outages =
+                own.stream().filter(fault -> fault.kind().endsProcess()).toList();
+        List<Period> lives = new ArrayList<>();
+        for (Fault outage : outages) {
+            long started = outage.endMicros(node);
+            long nextStarted = outages.stream()
+                    .mapToLong(next -> next.endMicros(node))
+                    .filter(moment -> moment > started)
+                    .reduce(Fault.NEVER, Math::min);
+            long tookPart = Math.min(backAt(run, outage, node), nextStarted);
+            if (new Period(started, tookPart + run.clockSlack()).overlapsAny(stepped)) {
+                lives.add(new Period(outage.startMicros(), nextStarted + run.clockSlack()));
+            }
+        }
+        return lives;
     }
 
     /** When the replica certainly could reach no quorum of the coordinator. */
@@ -139,7 +158,9 @@ final class Conditions {
     }
 
     private Stream<Fault> active(long moment) {
-        return log.faults().stream().filter(fault -> fault.startMicros() <= moment && moment < fault.endMicros());
+        return log.faults().stream()
+                .filter(fault -> fault.kind() != FaultKind.CLOCK_STEP)
+                .filter(fault -> fault.startMicros() <= moment && moment < fault.endMicros());
     }
 
     private List<String> faultyCoordinators(long moment) {

@@ -1,10 +1,10 @@
 package tipfleet.check;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import tipfleet.check.LedgerHistory.Published;
 import tipfleet.record.Fault;
@@ -12,7 +12,7 @@ import tipfleet.record.Holding;
 
 /**
  * When the live replicas came to hold each block, or a newer one, by their own logs. The leader has no say in it. A
- * replica without a usable log is taken to need {@link Limits#IMPORT} in which nothing, such as a dead feed, may stop it.
+ * replica whose log does not cover a block is taken to need {@link Limits#IMPORT} in which nothing, such as a dead feed, may stop it.
  */
 final class Spread {
     /**
@@ -27,7 +27,7 @@ final class Spread {
     private final Conditions conditions;
     private final ToLongFunction<Published> arrival;
     private final List<Period> importsMayWait;
-    private final Map<String, long[]> heldSinceByOrder = new HashMap<>();
+    private final Map<String, ReplicaLog> logs = new HashMap<>();
     private final Map<Published, Held> known = new HashMap<>();
 
     Spread(Run run, Conditions conditions, ToLongFunction<Published> arrival) {
@@ -35,25 +35,16 @@ final class Spread {
         this.conditions = conditions;
         this.arrival = arrival;
         importsMayWait = conditions.tipMayWait();
-        int blocks = run.ledger().blocks().size();
-        for (Holding holding : run.holdings()) {
-            int order = run.ledger().order(holding.block());
-            if (order >= 0) {
-                long[] since = heldSinceByOrder.computeIfAbsent(holding.replica(), _ -> never(blocks));
-                since[order] = Math.min(since[order], holding.sinceMicros());
-            }
-        }
-        heldSinceByOrder.keySet().removeIf(conditions::mayHaveStartedWithWrongClock);
-        for (long[] since : heldSinceByOrder.values()) {
-            for (int order = blocks - 2; order >= 0; order--) {
-                since[order] = Math.min(since[order], since[order + 1]);
-            }
-        }
+        run.holdings().stream()
+                .filter(line -> run.ledger().find(line.block()) != null)
+                .collect(Collectors.groupingBy(Holding::replica))
+                .forEach((replica, lines) ->
+                        logs.put(replica, new ReplicaLog(run, lines, conditions.livesWithWrongClock(replica))));
     }
 
     /** How many replicas' logs are used. */
     int witnesses() {
-        return heldSinceByOrder.size();
+        return logs.size();
     }
 
     Held of(Published block) {
@@ -63,13 +54,15 @@ final class Spread {
     private Held count(Published block) {
         var absent = conditions.replicasAbsentIn(new Period(block.offered(), run.reached(block)));
         long absentUnlogged =
-                absent.stream().filter(id -> !heldSinceByOrder.containsKey(id)).count();
+                absent.stream().filter(id -> !logs.containsKey(id)).count();
         long unlogged = Math.max(0, run.log().replicas() - witnesses() - absentUnlogged);
         long assumed = assumedHeld(block);
         long[] times = LongStream.concat(
-                        heldSinceByOrder.entrySet().stream()
+                        logs.entrySet().stream()
                                 .filter(replica -> !absent.contains(replica.getKey()))
-                                .mapToLong(replica -> replica.getValue()[block.order()]),
+                                .map(Map.Entry::getValue)
+                                .mapToLong(log ->
+                                        Math.min(log.heldSince(block), log.covers(block) ? Fault.NEVER : assumed)),
                         LongStream.range(0, unlogged).map(_ -> assumed))
                 .sorted()
                 .toArray();
@@ -89,15 +82,9 @@ final class Spread {
             }
         }
         // Once any replica has the block, the others can get it from there.
-        for (long[] since : heldSinceByOrder.values()) {
-            start = Math.min(start, Math.max(arrived, since[block.order()]));
+        for (ReplicaLog log : logs.values()) {
+            start = Math.min(start, Math.max(arrived, log.heldSince(block)));
         }
         return start + Limits.IMPORT;
-    }
-
-    private static long[] never(int length) {
-        long[] times = new long[length];
-        Arrays.fill(times, Fault.NEVER);
-        return times;
     }
 }

@@ -31,7 +31,7 @@ public enum FaultKind {
     /** Killed, to come back with bytes changed in its files. */
     DAMAGE,
     FULL_DISK,
-    /** Its wall clock jumps. That takes no time, so there is nothing to heal. */
+    /** Its wall clock jumps. That impairs nothing, and lasts until the clock is known to be right, whatever is healed. */
     CLOCK_STEP;
 
     public static FaultKind parse(String word) {

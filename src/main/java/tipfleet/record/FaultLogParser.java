@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tipfleet.ledger.Hash;
@@ -22,6 +23,7 @@ import tipfleet.ledger.Hash;
  * 1800000012.250 kill replica-7 coordinator-1
  * 1800000020 heal replica-7 coordinator-1
  * 1800000023.5 ready coordinator-1         # optional
+ * 1800000031 clock-right replica-7         # optional, after a clock-step
  * 1800000090 export 0x5f.. intact          # or lost
  * </pre>
  *
@@ -110,6 +112,7 @@ public final class FaultLogParser {
         List<String> subjects = words.subList(2, words.size());
         switch (words.get(1)) {
             case "heal" -> subjects.forEach(node -> heal(node, micros));
+            case "clock-right" -> subjects.forEach(node -> clockRight(node, micros));
             case "ready" -> subjects.forEach(node -> ready(node, micros));
             case "export" -> export(subjects);
             default -> begin(FaultKind.parse(words.get(1)), subjects, micros);
@@ -122,18 +125,23 @@ public final class FaultLogParser {
                 throw new IllegalArgumentException("no 'node' line gives the URL or host of " + node);
             }
         }
-        Map<String, Long> healed = new HashMap<>();
-        if (kind == FaultKind.CLOCK_STEP) {
-            nodes.forEach(node -> healed.put(node, micros));
-        }
-        faults.add(new Fault(kind, nodes.stream().distinct().toList(), micros, healed, new HashMap<>()));
+        faults.add(new Fault(kind, nodes.stream().distinct().toList(), micros, new HashMap<>(), new HashMap<>()));
     }
 
     private void heal(String node, long micros) {
-        List<Fault> open =
-                faults.stream().filter(fault -> fault.affects(node, micros)).toList();
+        end(node, micros, kind -> kind != FaultKind.CLOCK_STEP, "fault to heal");
+    }
+
+    private void clockRight(String node, long micros) {
+        end(node, micros, kind -> kind == FaultKind.CLOCK_STEP, "clock-step to end");
+    }
+
+    private void end(String node, long micros, Predicate<FaultKind> ends, String wanted) {
+        List<Fault> open = faults.stream()
+                .filter(fault -> ends.test(fault.kind()) && fault.affects(node, micros))
+                .toList();
         if (open.isEmpty()) {
-            throw new IllegalArgumentException(node + " has no fault to heal at that time");
+            throw new IllegalArgumentException(node + " has no " + wanted + " at that time");
         }
         open.forEach(fault -> fault.healedMicros().put(node, micros));
     }

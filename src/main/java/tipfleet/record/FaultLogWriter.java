@@ -33,6 +33,11 @@ public final class FaultLogWriter implements AutoCloseable {
         timed("heal " + String.join(" ", nodes));
     }
 
+    /** Call it once the clocks that were stepped are right again. */
+    public void clocksRight(List<String> nodes) {
+        timed("clock-right " + String.join(" ", nodes));
+    }
+
     public void ready(String node) {
         timed("ready " + node);
     }

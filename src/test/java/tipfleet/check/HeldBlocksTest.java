@@ -18,6 +18,8 @@ import tipfleet.record.Reply;
 /** P4 with the replicas' logs: they excuse the time in which most lacked a block, and nothing else. */
 class HeldBlocksTest {
     private static final double NEVER = Double.POSITIVE_INFINITY;
+    private static final double HOUR = 3600;
+    private static final String STEPPED = "replica-0 replica-2 replica-3";
     private static final Imports QUICK = (_, published) -> published + 0.05;
 
     @TempDir
@@ -119,11 +121,39 @@ class HeldBlocksTest {
     }
 
     @Test
-    void aReplicaThatStartedUnderASteppedClockIsNoWitness() throws IOException {
-        ImaginedRun run =
-                killed().at(2, "clock-step replica-0").at(3, "kill replica-0").at(4, "heal replica-0");
+    void aProcessThatStartedUnderASteppedClockNeitherExcusesNorAccuses() throws IOException {
+        for (double offset : List.of(HOUR, -HOUR, -3.0)) {
+            Imports slow = shifted(slowUntil(25.5, 0, 2, 3), offset, 4, NEVER);
 
-        assertThat(heldUntil(21, run.withLogs(QUICK)).toString()).contains("by the logs of 4 replicas");
+            assertBroken(heldUntil(25.7, steppedAndRestarted().withLogs(slow)), "the tip was held for 5.70 s");
+            assertKept(heldUntil(22.5, steppedAndRestarted().withLogs(slow)));
+        }
+    }
+
+    @Test
+    void theNextProcessCountsOnceTheClockIsRight() throws IOException {
+        for (double offset : List.of(HOUR, -HOUR)) {
+            Imports slow = shifted(slowUntil(25.5, 0, 2, 3), offset, 4, 13);
+
+            assertKept(heldUntil(25.7, restarted(13, clocksRightAt(8)).withLogs(slow)));
+            assertBroken(heldUntil(26.7, restarted(13, clocksRightAt(8)).withLogs(slow)), "the tip was held");
+            assertBroken(heldUntil(25.7, clocksRightAt(8).withLogs(slow)), "the tip was held");
+            assertBroken(heldUntil(25.7, restarted(13, clocksRightAt(19)).withLogs(slow)), "the tip was held");
+        }
+    }
+
+    @Test
+    void theProcessBeforeASteppedStartCounts() throws IOException {
+        ImaginedRun run = restarted(40, killed().at(2, "clock-step " + STEPPED));
+
+        assertKept(heldUntil(25.7, run.withLogs(shifted(slowUntil(25.5, 0, 2, 3), -HOUR, 39.5, NEVER))));
+    }
+
+    @Test
+    void aStepAfterTheStartSpoilsNothing() throws IOException {
+        ImaginedRun run = restarted(4, killed()).at(8, "clock-step " + STEPPED);
+
+        assertKept(heldUntil(25.7, run.withLogs(slowUntil(25.5, 0, 2, 3))));
     }
 
     @Test
@@ -142,6 +172,24 @@ class HeldBlocksTest {
     private static Imports slowUntil(double second, Integer... replicas) {
         return (replica, published) -> Math.max(
                 QUICK.heldAt(replica, published), List.of(replicas).contains(replica) && published >= 20 ? second : 0);
+    }
+
+    /** What the stepped replicas log is off by that many seconds, for the blocks published between the other two. */
+    private static Imports shifted(Imports truth, double offset, double from, double to) {
+        return (replica, published) -> truth.heldAt(replica, published)
+                + (STEPPED.contains("replica-" + replica) && between(published, from, to) ? offset : 0);
+    }
+
+    private static ImaginedRun restarted(double second, ImaginedRun run) {
+        return run.at(second - 0.25, "kill " + STEPPED).at(second, "heal " + STEPPED);
+    }
+
+    private ImaginedRun steppedAndRestarted() {
+        return restarted(4, killed().at(2, "clock-step " + STEPPED));
+    }
+
+    private ImaginedRun clocksRightAt(double second) {
+        return steppedAndRestarted().at(second, "clock-right " + STEPPED);
     }
 
     private Report feedDownAndTipHeldUntil(double second, double oneHoldsAt) throws IOException {
