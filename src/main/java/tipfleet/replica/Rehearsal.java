@@ -33,7 +33,7 @@ import tipfleet.rpc.JsonRpc;
 import tipfleet.store.BlockStore;
 
 /** A real store, gate and query server over the {@link PracticeLedger}, with clients. Its threads inherit the caller's priority. */
-final class Rehearsal implements AutoCloseable {
+final class Rehearsal implements WarmUp.Practice {
     /** Its answers are made up, so it listens on a loopback address that no client of a replica would be given. */
     private static final String HOST = "127.119.97.114";
 
@@ -92,7 +92,8 @@ final class Rehearsal implements AutoCloseable {
     }
 
     /** Has each client ask once. It throws unless every query is answered. */
-    void round() throws IOException {
+    @Override
+    public void round() throws IOException {
         if (rounds % ROUNDS_PER_TIP == 0) {
             ReadPermit unusable = unusablePermit();
             loop.execute(() -> gate.permitChanged(unusable));

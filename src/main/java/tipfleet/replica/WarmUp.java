@@ -5,6 +5,7 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.node.LowPriority;
@@ -32,20 +33,42 @@ public final class WarmUp implements AutoCloseable {
     private static final int QUIET_MILLIS = 50;
     private static final int CLOSE_PATIENCE_MILLIS = 1000;
 
+    /** The work that is repeated until its code is compiled. */
+    interface Practice extends AutoCloseable {
+        void round() throws IOException;
+
+        @Override
+        default void close() {}
+    }
+
+    /** Sets up the practice, on the warm-up's own thread. */
+    interface Opener {
+        Practice open() throws IOException;
+    }
+
     private final Thread thread =
             LowPriority.threads("warm-up", Priorities.WARM_UP_NICE).newThread(this::run);
+    private final Opener opener;
+    private final LongSupplier clock;
     private final long joinByNanos;
     private volatile boolean warmEnough;
     private volatile boolean over;
 
-    private WarmUp(Duration longestWait) {
-        joinByNanos = System.nanoTime() + longestWait.toNanos();
+    private WarmUp(Duration longestWait, Opener opener, LongSupplier nanoClock) {
+        this.opener = opener;
+        clock = nanoClock;
+        joinByNanos = clock.getAsLong() + longestWait.toNanos();
         over = longestWait.isZero();
     }
 
     /** A replica may stay out of a serving fleet for {@code longestWait} from now. Zero means no warm-up at all. */
     public static WarmUp start(Duration longestWait) {
-        WarmUp warmUp = new WarmUp(longestWait);
+        return start(
+                longestWait, () -> Rehearsal.open(Path.of(System.getProperty("java.io.tmpdir"))), System::nanoTime);
+    }
+
+    static WarmUp start(Duration longestWait, Opener opener, LongSupplier nanoClock) {
+        WarmUp warmUp = new WarmUp(longestWait, opener, nanoClock);
         if (!warmUp.over) {
             warmUp.thread.start();
         }
@@ -54,7 +77,7 @@ public final class WarmUp implements AutoCloseable {
 
     /** Whether a replica should still leave its requests to the others. */
     boolean isWorthWaitingFor() {
-        return !over && !warmEnough && System.nanoTime() - joinByNanos < 0;
+        return !over && !warmEnough && clock.getAsLong() - joinByNanos < 0;
     }
 
     /** Gives the rehearsal a moment to delete its files. It shares nothing with any replica. */
@@ -69,24 +92,24 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private void run() {
-        long startNanos = System.nanoTime();
-        try (Rehearsal rehearsal = Rehearsal.open(Path.of(System.getProperty("java.io.tmpdir")))) {
-            int rounds = rehearseUntilCompiled(rehearsal);
-            LOG.info("warmed up for {} rounds in {} ms", rounds, (System.nanoTime() - startNanos) / 1_000_000);
+        long startNanos = clock.getAsLong();
+        try (Practice practice = opener.open()) {
+            int rounds = practiseUntilCompiled(practice);
+            LOG.info("warmed up for {} rounds in {} ms", rounds, (clock.getAsLong() - startNanos) / 1_000_000);
         } catch (IOException | RuntimeException e) {
             LOG.warn("the warm-up ended early, so the first queries will be slow: {}", e.toString());
         }
         over = true;
     }
 
-    private int rehearseUntilCompiled(Rehearsal rehearsal) throws IOException {
+    private int practiseUntilCompiled(Practice practice) throws IOException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         int rounds = 0;
         boolean quiet = false;
         while (!over && rounds < (quiet ? FEWEST_ROUNDS : MOST_ROUNDS)) {
             long compiledMillis = compiler.getTotalCompilationTime();
             for (int round = 0; round < ROUNDS_PER_CHECK && !over; round++, rounds++) {
-                rehearsal.round();
+                practice.round();
             }
             warmEnough = rounds >= ROUNDS_BEFORE_JOINING;
             quiet = compiler.getTotalCompilationTime() - compiledMillis < QUIET_MILLIS;

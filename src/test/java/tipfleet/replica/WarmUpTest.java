@@ -1,54 +1,107 @@
 package tipfleet.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(9);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    /** It wraps round during the wait, as {@link System#nanoTime} may. */
+    private final AtomicLong nowNanos = new AtomicLong(Long.MAX_VALUE - 5);
+
+    private final SteppedPractice practice = new SteppedPractice();
+
+    @AfterEach
+    void letThePracticeEnd() {
+        practice.allowed.release(Integer.MAX_VALUE / 2);
+    }
+
     @Test
-    void rehearsalKeepsAnsweringEveryQueryAfterDeletingItsFiles(@TempDir Path parent) throws IOException {
-        try (Rehearsal rehearsal = Rehearsal.open(parent)) {
-            assertThat(parent).isNotEmptyDirectory();
+    void replicaJoinsAfterTwoThousandRoundsWhileThePracticeGoesOn() {
+        try (WarmUp warmUp = WarmUp.start(LONGEST_WAIT, () -> practice, nowNanos::get)) {
+            practice.finish(1999);
+            assertThat(warmUp.isWorthWaitingFor()).isTrue();
 
-            // More than one pass over the queries. A round throws at any refusal.
-            for (int round = 0; round < 400; round++) {
-                rehearsal.round();
-            }
-
-            assertThat(parent).isEmptyDirectory();
+            practice.finish(1);
+            assertThat(warmUp.isWorthWaitingFor()).isFalse();
+            assertThat(practice.closed).isFalse();
         }
     }
 
     @Test
-    void rehearsalThatIsStoppedAtOnceLeavesNothing(@TempDir Path parent) throws IOException {
-        Rehearsal.open(parent).close();
+    void replicaJoinsAfterItsLongestWaitHoweverFewRoundsAreDone() {
+        try (WarmUp warmUp = WarmUp.start(LONGEST_WAIT, () -> practice, nowNanos::get)) {
+            practice.finish(3);
+            assertThat(warmUp.isWorthWaitingFor()).isTrue();
 
-        assertThat(parent).isEmptyDirectory();
-    }
+            nowNanos.addAndGet(LONGEST_WAIT.toNanos() - 1);
+            assertThat(warmUp.isWorthWaitingFor()).isTrue();
 
-    @Test
-    void folderOfALongDeadRehearsalIsDeletedAndNoOther(@TempDir Path parent) throws IOException {
-        Path dead = Files.createDirectory(parent.resolve("tipfleet-warm-up1"));
-        Path running = Files.createDirectory(parent.resolve("tipfleet-warm-up2"));
-        Path unrelated = Files.createDirectory(parent.resolve("tipfleet-bench-3"));
-        Files.setLastModifiedTime(dead, FileTime.fromMillis(0));
-        Files.setLastModifiedTime(unrelated, FileTime.fromMillis(0));
-
-        Rehearsal.open(parent).close();
-
-        assertThat(parent.toFile().listFiles()).containsExactlyInAnyOrder(running.toFile(), unrelated.toFile());
-    }
-
-    @Test
-    void unfinishedWarmUpKeepsNoReplicaOutPastItsLimit() {
-        try (WarmUp warmUp = WarmUp.start(Duration.ofNanos(1))) {
+            nowNanos.incrementAndGet();
             assertThat(warmUp.isWorthWaitingFor()).isFalse();
+        }
+    }
+
+    @Test
+    void warmUpThatCannotBeginKeepsNoReplicaOut() {
+        WarmUp.Opener failing = () -> {
+            throw new IOException("no space left on device");
+        };
+
+        try (WarmUp warmUp = WarmUp.start(LONGEST_WAIT, failing, nowNanos::get)) {
+            await().atMost(PATIENCE).until(() -> !warmUp.isWorthWaitingFor());
+        }
+    }
+
+    @Test
+    void roundThatFailsEndsTheWarmUpAndClosesThePractice() {
+        try (WarmUp warmUp = WarmUp.start(LONGEST_WAIT, () -> practice, nowNanos::get)) {
+            practice.finish(10);
+            practice.failing = true;
+            practice.allowed.release();
+
+            await().atMost(PATIENCE).until(() -> !warmUp.isWorthWaitingFor());
+            assertThat(practice.begun).hasValue(11);
+            assertThat(practice.closed).isTrue();
+        }
+    }
+
+    /** Each round waits for the test's leave. */
+    private static final class SteppedPractice implements WarmUp.Practice {
+        final Semaphore allowed = new Semaphore(0);
+        final AtomicInteger begun = new AtomicInteger();
+        volatile boolean failing;
+        volatile boolean closed;
+        private int finished;
+
+        /** Returns once that many more rounds are over and the next has begun. */
+        void finish(int rounds) {
+            finished += rounds;
+            allowed.release(rounds);
+            await().atMost(PATIENCE).until(() -> begun.get() == finished + 1);
+        }
+
+        @Override
+        public void round() {
+            begun.incrementAndGet();
+            allowed.acquireUninterruptibly();
+            if (failing) {
+                throw new IllegalStateException("a query was refused");
+            }
+        }
+
+        @Override
+        public void close() {
+            closed = true;
         }
     }
 }
