@@ -62,7 +62,7 @@ final class Dispatcher {
         RequestDecoder decoder = new RequestDecoder(service.limits.bodyBytes());
         Connection connection = new Connection(channel, decoder, this, open > limit);
         connections.add(connection);
-        channel.pipeline().addLast(decoder, connection);
+        channel.pipeline().addLast(decoder, new SocketEvents(connection, this));
     }
 
     void closed(Connection connection) {

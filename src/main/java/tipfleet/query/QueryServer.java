@@ -24,7 +24,7 @@ import tipfleet.node.SetupException;
  * A replica's query port.
  *
  * <p>A request goes from the socket through {@link RequestDecoder} and {@link Router} into its {@link Connection}'s
- * queue. It is admitted by the {@link TipGate}, at once under a lease or in a {@link Dispatcher}'s batch, answered by
+ * {@link Inbox}. It is admitted by the {@link TipGate}, at once under a lease or in a {@link Dispatcher}'s batch, answered by
  * {@link Queries} and written by {@link Responses}, all on one event loop. While the {@link DiskWatch} finds the data cold, other threads do the reading.
  */
 public final class QueryServer implements AutoCloseable {
