@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -15,6 +16,8 @@ import tipfleet.chain.Chain;
 import tipfleet.chain.ChainUpdate;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Verdict;
+import tipfleet.ledger.BlockHeader;
+import tipfleet.ledger.Hash;
 import tipfleet.net.ApiException;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
@@ -47,6 +50,7 @@ final class Registrar {
     private final List<Registration> pending = new ArrayList<>();
     private @Nullable Outbox<FromFeed> leader;
     private long chainTerm;
+    private @Nullable BlockInfo challenge;
     private volatile Chain chain = Chain.EMPTY;
 
     /** The chain, while it comes from the node that is believed to lead. */
@@ -141,7 +145,12 @@ final class Registrar {
                     follow(link);
                 }
             }
-            case ToFeed.ChainChanged changed -> apply(changed);
+            case ToFeed.ChainChanged changed -> apply(link, changed);
+            case ToFeed.Judged judged
+            when judged.block().equals(challenge) -> {
+                chainTerm = judged.term();
+                follow(link);
+            }
             case ToFeed.Judged judged ->
                 pending.stream()
                         .filter(registration ->
@@ -151,19 +160,36 @@ final class Registrar {
         }
     }
 
-    /** A node that led in an earlier term may not know that it is deposed, and its chain may be old. */
-    private void apply(ToFeed.ChainChanged changed) {
+    /** Events mean something only on top of the sender's own copy. */
+    private void apply(Outbox<FromFeed> link, ToFeed.ChainChanged changed) {
         ChainUpdate update = changed.update();
-        if (changed.term() >= chainTerm || update.toVersion() >= chain.version()) {
-            chainTerm = Math.max(chainTerm, changed.term());
-            Chain updated = update.applyTo(latest());
-            long startsNanos = System.nanoTime() + Timing.atMost(changed.tipStartsInNanos());
-            if (startsNanos - tipStartsNanos > 0) {
-                tipStartsNanos = startsNanos;
-            }
-            chain = updated;
-            current = updated.version() >= update.toVersion() ? updated : null;
+        if (current == null && update instanceof ChainUpdate.Events) {
+            return;
         }
+        if (changed.term() < chainTerm && update.toVersion() < chain.version()) {
+            challenge(link);
+            return;
+        }
+        chainTerm = Math.max(chainTerm, changed.term());
+        Chain updated = update.applyTo(latest());
+        long startsNanos = System.nanoTime() + Timing.atMost(changed.tipStartsInNanos());
+        if (startsNanos - tipStartsNanos > 0) {
+            tipStartsNanos = startsNanos;
+        }
+        chain = updated;
+        current = updated.version() >= update.toVersion() ? updated : null;
+    }
+
+    /**
+     * An older chain from an earlier term comes from a leader that does not know that it is deposed, or from coordinators
+     * whose disks have gone back. Only the second can commit. So it is asked to judge a block that nobody has named
+     * before, which is its own parent and therefore always refused.
+     */
+    private void challenge(Outbox<FromFeed> link) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        Hash hash = new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+        challenge = new BlockInfo(new BlockHeader(Long.MAX_VALUE, hash, hash, 0, 0), 0, hash);
+        link.send(new FromFeed.Register(challenge));
     }
 
     /** Of two links to one leader, the later is alive: the earlier has broken, and not yet timed out. */
@@ -177,6 +203,7 @@ final class Registrar {
     private void follow(@Nullable Outbox<FromFeed> link) {
         leader = link;
         current = null;
+        challenge = null;
         if (link != null) {
             link.send(new FromFeed.Subscribe(self));
             pending.forEach(registration -> link.send(new FromFeed.Register(registration.block)));

@@ -36,6 +36,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     final Seats seats;
     volatile boolean replicaKnowsHistory = true;
     volatile boolean losesAnswers;
+    volatile boolean hasQuorum = true;
 
     private final Resources resources = new Resources();
     private final EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
@@ -44,6 +45,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     private Chain chain = Chain.EMPTY;
     private Link<ForFeed> feed;
     private long term = 1;
+    private int subscriptions;
 
     FakeCoordinator(Network network) {
         resources.add(() -> Transport.stop(loop));
@@ -75,6 +77,17 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         send(new ToFeed.Leading(++term));
     }
 
+    /** The feed's link breaks, and the next one reaches a leader of an earlier time. */
+    synchronized void goBackTo(long oldTerm, Chain oldChain) {
+        term = oldTerm;
+        chain = oldChain;
+        feed.close();
+    }
+
+    synchronized int subscriptions() {
+        return subscriptions;
+    }
+
     @Override
     public synchronized void opened(Link<ForFeed> link) {
         feed = link;
@@ -85,9 +98,11 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     public synchronized void received(Link<ForFeed> link, FromFeed message) {
         switch (message) {
             case FromFeed.Subscribe _ -> {
+                subscriptions++;
                 send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
                 send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), 0));
             }
+            case FromFeed.Register _ when !hasQuorum -> {}
             case FromFeed.Register(BlockInfo block) -> {
                 Verdict verdict = chain.judge(block, MAX_AHEAD);
                 if (verdict == Verdict.REGISTERED) {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.blockfile.RandomBlocks;
 import tipfleet.blockjson.BlockJson;
+import tipfleet.chain.Chain;
 import tipfleet.fleet.FreePorts;
 import tipfleet.ledger.Block;
 import tipfleet.ledger.Bytes;
@@ -201,6 +202,26 @@ class FeedNodeTest {
     }
 
     @Test
+    void aCoordinatorThatCameBackOnOldDisksIsFollowed() throws Exception {
+        Block lost = goBackBeforeSecondBlock(true);
+
+        await().atMost(EVENTUALLY)
+                .ignoreExceptions()
+                .until(() -> client.ledger().head(), first.header()::equals);
+        client.publish(lost);
+
+        assertThat(client.ledger().head()).isEqualTo(lost.header());
+        assertThat(coordinator.chain().blocks()).hasSize(2);
+    }
+
+    @Test
+    void aDeposedLeadersOlderChainIsNotBelieved() throws Exception {
+        goBackBeforeSecondBlock(false);
+
+        assertThatThrownBy(client::ledger).hasMessageContaining("coordinator_away");
+    }
+
+    @Test
     void withoutTheCoordinatorTheFeedIsUnreadyAndAsksForARetry() throws Exception {
         URI ready = url.resolve("/health/ready");
         assertThat(api.get(ready, Map.class, EVENTUALLY).get("status")).isEqualTo("ready");
@@ -209,6 +230,19 @@ class FeedNodeTest {
 
         assertThatThrownBy(() -> client.publish(blocks.child(first, 1))).hasMessageContaining("coordinator_away");
         assertThatThrownBy(() -> api.get(ready, Map.class, EVENTUALLY)).hasMessageContaining("not ready");
+    }
+
+    /** Publishes a block in term 2, and returns it once the feed has turned to a leader of term 1 that lacks it. */
+    private Block goBackBeforeSecondBlock(boolean withQuorum) throws Exception {
+        Chain old = coordinator.chain();
+        Block second = blocks.child(first, 1);
+        coordinator.elect();
+        client.publish(second);
+        int subscriptions = coordinator.subscriptions();
+        coordinator.hasQuorum = withQuorum;
+        coordinator.goBackTo(1, old);
+        await().atMost(EVENTUALLY).until(() -> coordinator.subscriptions() > subscriptions);
+        return second;
     }
 
     private void startFeed(String folder) throws IOException {
