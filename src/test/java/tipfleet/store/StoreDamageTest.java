@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.blockfile.EncodedBlock;
+import tipfleet.blockfile.Key;
 import tipfleet.blockfile.RandomBlocks;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Settled;
@@ -120,6 +121,30 @@ class StoreDamageTest {
             assertThat(refusals(snapshot)).isZero();
             assertWhole();
         }
+    }
+
+    /** A process that is out of descriptors fails in the same place, and nothing reopens the base after that. */
+    @Test
+    void aTableThatCouldNotBeOpenedForAMomentFailsNoLaterHistory() throws IOException {
+        // Opening the base opens only its first few tables.
+        while (tables().size() < 4) {
+            settleOneMore();
+        }
+        store.close();
+        Key sender = Key.of(chain.getFirst().transactions().getFirst().from());
+        Path away = data.resolve("away");
+        List<Long> heights = new ArrayList<>();
+        try (BlockFiles files = new BlockFiles(folder, Stores.TINY, () -> {});
+                Base base = Base.open(folder, Stores.TINY, files, () -> {});
+                BaseView view = base.view()) {
+            Runnable history = () -> view.history(sender, tip().height(), 1, (height, _) -> heights.add(height));
+            Files.move(folder.base(), away);
+            assertThatThrownBy(history::run).isInstanceOf(DamagedDataException.class);
+            Files.move(away, folder.base());
+
+            history.run();
+        }
+        assertThat(heights).endsWith(1L);
     }
 
     @Test
