@@ -4,8 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.DuplexChannel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tipfleet.query.TipGate.Admission;
-import tipfleet.query.TipGate.Admitted;
 
 /**
  * Takes one client's requests from its {@link Inbox} to its {@link Outbox}, strictly in order. Its event loop owns it.
@@ -21,8 +19,8 @@ final class Connection {
         /** Nothing stops the next request. */
         FREE,
         /** The gate is deciding. */
-        ADMITTING,
-        /** A worker has the oldest request. */
+        SUSPENDED,
+        /** A worker or another replica has the oldest request. */
         WORKING,
         /** The last answer has gone; input is discarded until the client closes, as a reset could destroy it. */
         ENDED
@@ -36,7 +34,8 @@ final class Connection {
     private final Patience patience = new Patience();
 
     private State state = State.FREE;
-    private @Nullable Subscription subscription;
+    private @Nullable EventStream stream;
+    private @Nullable Runnable cancelWork;
     private int heldBytes;
 
     /** A {@code surplus} connection is over the limit, and gets one refusal. */
@@ -57,7 +56,7 @@ final class Connection {
 
     /** A client may close its side and still wait for answers. One that leaves a stream looks the same. */
     void inputEnded() {
-        if (state == State.ENDED || subscription != null) {
+        if (state == State.ENDED || stream != null) {
             channel.close();
         } else {
             finish();
@@ -66,12 +65,18 @@ final class Connection {
 
     /** Answers what can be answered now. */
     void serve() {
-        serve(Refusals.CONNECTIONS, surplus ? inbox.size() : 0);
+        serve(surplus ? dispatcher.responder.refusing(Refusals.CONNECTIONS) : dispatcher.backend, inbox.size());
     }
 
     /** Refuses what would have been answered now. */
     void shed() {
-        serve(Refusals.OVERLOADED, inbox.size());
+        serve(dispatcher.responder.refusing(Refusals.OVERLOADED), inbox.size());
+    }
+
+    /** Puts the request back, to wait for {@link #resume} with all later ones. */
+    void suspend(Request request) {
+        inbox.putBack(request);
+        state = State.SUSPENDED;
     }
 
     /** The requests that a decision asked for now may be applied to. */
@@ -79,45 +84,50 @@ final class Connection {
         return inbox.size();
     }
 
-    /** Applies the gate's decision to the oldest {@code count} requests. The caller keeps its pin. */
-    void decided(Admission admission, int count) {
-        if (state == State.ADMITTING) {
+    /** Ends {@link #suspend}, with the gate's decision for the oldest {@code count} requests. */
+    void resume(Answerer decided, int count) {
+        if (state == State.SUSPENDED) {
             state = State.FREE;
-            serve(admission, count);
+            serve(decided, count);
         }
     }
 
-    /** Holds back later requests until {@link #complete}. */
-    void defer() {
+    /** Holds back later requests until {@link #complete}. If the connection ends first, it runs {@code cancel}. */
+    void defer(Runnable cancel) {
         state = State.WORKING;
+        cancelWork = cancel;
     }
 
-    /** Ends {@link #defer}. Any thread may call it. */
+    /** Sends a part of the deferred response. */
+    void push(Consumer<ByteBuf> part) {
+        outbox.send(part);
+        account();
+    }
+
+    /** Ends {@link #defer}. */
     void complete(Consumer<ByteBuf> response) {
-        dispatcher.execute(() -> {
-            if (state == State.WORKING) {
-                state = State.FREE;
-                ByteBuf out = outbox.newBuffer();
-                response.accept(out);
-                outbox.send(out);
-                serve();
-            }
-        });
+        if (state == State.WORKING) {
+            state = State.FREE;
+            cancelWork = null;
+            outbox.send(response);
+            serve();
+        }
     }
 
-    void subscribe(Subscription opened) {
-        subscription = opened;
+    void subscribe(EventStream opened) {
+        stream = opened;
     }
 
     void unsubscribe() {
-        subscription = null;
+        stream = null;
         inbox.clear();
     }
 
     /** Brings a stream up to date. A turn that is already with the gate may be too early, so one more may queue. */
     void wake() {
-        if (subscription != null && inbox.size() < 2) {
-            inbox.add(Request.internal(new Route.NextEvents(subscription), false));
+        Route turn = stream == null ? null : stream.nextTurn();
+        if (turn != null && inbox.size() < 2) {
+            inbox.add(Request.internal(turn, false));
             serve();
         }
     }
@@ -125,11 +135,11 @@ final class Connection {
     /** Answers the requests that have arrived, and then ends. */
     void finish() {
         inbox.seal();
-        if (subscription != null) {
-            ByteBuf out = outbox.newBuffer();
-            subscription.end(out, Refusals.STOPPING);
-            unsubscribe();
-            outbox.send(out);
+        EventStream open = stream;
+        if (open != null) {
+            state = State.FREE;
+            giveUpWork();
+            outbox.send(out -> open.end(out, Refusals.STOPPING));
         } else if (inbox.isEmpty() && (state == State.FREE || state == State.ENDED) && outbox.isEmpty()) {
             channel.close();
         }
@@ -170,9 +180,18 @@ final class Connection {
     void forget() {
         state = State.ENDED;
         inbox.seal();
-        unsubscribe();
+        giveUpWork();
         outbox.forget();
         account();
+    }
+
+    private void giveUpWork() {
+        unsubscribe();
+        Runnable cancel = cancelWork;
+        cancelWork = null;
+        if (cancel != null) {
+            cancel.run();
+        }
     }
 
     private Patience.Wait waitingFor() {
@@ -182,59 +201,45 @@ final class Connection {
         if (state == State.ENDED || (surplus && state == State.FREE)) {
             return Patience.Wait.CLOSING;
         }
-        if (state != State.FREE || subscription != null || !inbox.isEmpty()) {
+        if (state != State.FREE || stream != null || !inbox.isEmpty()) {
             return Patience.Wait.NOTHING;
         }
         return inbox.midRequest() ? Patience.Wait.REST_OF_REQUEST : Patience.Wait.NEXT_REQUEST;
     }
 
-    /** The oldest {@code decidedCount} requests take {@code decision}; later ones arrived too late for it. */
-    private void serve(Admission decision, int decidedCount) {
+    /** The oldest {@code decidedCount} requests go to {@code decided}; later ones arrived too late for it. */
+    private void serve(Answerer decided, int decidedCount) {
         try {
-            answerWhileSocketKeepsUp(decision, decidedCount);
+            answerWhileSocketKeepsUp(decided, decidedCount);
         } catch (RuntimeException e) {
             // The other connections of this round must still get their turns.
             dispatcher.service.failed(e);
             drop("internal_error");
         }
-        if (state == State.FREE && outbox.isEmpty() && inbox.isEnding() && subscription == null) {
+        if (state == State.FREE && outbox.isEmpty() && inbox.isEnding() && stream == null) {
             end();
         }
         inbox.resumeIfRoom();
         account();
     }
 
-    private void answerWhileSocketKeepsUp(Admission decision, int decidedCount) {
+    private void answerWhileSocketKeepsUp(Answerer decided, int decidedCount) {
         while (state == State.FREE && outbox.isEmpty() && !inbox.isEmpty()) {
             ByteBuf out = outbox.newBuffer();
             while (state == State.FREE && !inbox.isEmpty() && out.readableBytes() < BATCH_BYTES) {
-                respond(decidedCount-- > 0 ? decision : null, out);
+                respond(decidedCount-- > 0 ? decided : dispatcher.backend, out);
             }
             outbox.send(out);
         }
     }
 
-    private void respond(@Nullable Admission decision, ByteBuf out) {
-        switch (inbox.nextRoute()) {
-            case Route.Ungated route -> dispatcher.responder.respond(this, take(), route, out);
-            case Route.Gated route
-            when decision != null -> dispatcher.responder.respond(this, take(), route, decision, out);
-            case Route.Gated route -> {
-                try (Admitted admitted = dispatcher.service.gate.tryAdmit()) {
-                    if (admitted != null) {
-                        dispatcher.responder.respond(this, take(), route, admitted, out);
-                    } else {
-                        state = State.ADMITTING;
-                        dispatcher.awaitGate(this);
-                    }
-                }
-            }
-        }
-    }
-
-    private Request take() {
+    private void respond(Answerer answerer, ByteBuf out) {
         patience.progressed();
-        return inbox.take();
+        Request request = inbox.take();
+        switch (request.route()) {
+            case Route.Ungated route -> dispatcher.responder.respond(this, request, route, dispatcher.backend, out);
+            case Route.Gated route -> answerer.respond(this, request, route, out);
+        }
     }
 
     private void end() {

@@ -2,8 +2,6 @@ package tipfleet.query;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -11,38 +9,34 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import tipfleet.query.TipGate.Admission;
-import tipfleet.query.TipGate.Admitted;
 
-/** One server's share of one event loop: its connections, their turns at the gate, and their memory. */
+/** One server's share of one event loop: its connections, their turns, and their memory. */
 final class Dispatcher {
     /** How often streams are confirmed and clients' timeouts checked, unless a timeout is shorter still. */
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final Service service;
     final Responder responder;
+    final Backend backend;
 
     private final EventLoop loop;
     private final long maxHeldBytes;
     private final Future<?> timer;
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final Rounds freshRounds;
-    private final Rounds decidedRounds;
-    private final Runnable endFreshRound;
-    private List<Connection> unasked = new ArrayList<>();
+    private final Rounds rounds;
+    private final Runnable endRound;
     private long heldBytes;
     private boolean stopping;
 
-    Dispatcher(Service service, EventLoop loop, long maxHeldBytes) {
+    Dispatcher(Service service, Backend.Factory backends, EventLoop loop, long maxHeldBytes) {
         this.service = service;
-        this.responder = new Responder(service);
-        stopped.thenRun(responder::release);
-        this.freshRounds = new Rounds(service.limits.queueDelay(), System::nanoTime);
-        this.decidedRounds = new Rounds(service.limits.queueDelay(), System::nanoTime);
-        this.endFreshRound = freshRounds::end;
+        this.responder = new Responder(service, loop);
+        this.backend = backends.create(loop, responder);
+        stopped.thenRun(backend::release);
+        this.rounds = new Rounds(service.limits.queueDelay(), System::nanoTime);
+        this.endRound = rounds::end;
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
         long tickNanos = Math.min(TICK_NANOS, service.limits.stallTimeout().toNanos() / 2);
@@ -78,52 +72,13 @@ final class Dispatcher {
      * task until it has read every socket that was ready, so a task marks the end of the round.
      */
     void giveTurn(Connection connection) {
-        if (!freshRounds.isRunning()) {
-            loop.execute(endFreshRound);
+        if (!rounds.isRunning()) {
+            loop.execute(endRound);
         }
-        if (freshRounds.refusesNext()) {
+        if (rounds.refusesNext()) {
             connection.shed();
         } else {
             connection.serve();
-        }
-    }
-
-    /** Puts the connection in the next batch, which goes to the gate once this round is over. */
-    void awaitGate(Connection connection) {
-        if (unasked.isEmpty()) {
-            loop.execute(this::askGate);
-        }
-        unasked.add(connection);
-    }
-
-    /** A decision holds only for requests that arrived before it was asked for (P2), so they are counted here. */
-    private void askGate() {
-        List<Connection> batch = unasked;
-        unasked = new ArrayList<>();
-        int[] counts = batch.stream().mapToInt(Connection::queued).toArray();
-        long askedNanos = System.nanoTime();
-        service.gate.admit(admission -> {
-            if (!execute(() -> apply(admission, batch, counts, askedNanos))) {
-                release(admission);
-            }
-        });
-    }
-
-    private void apply(Admission admission, List<Connection> batch, int[] counts, long askedNanos) {
-        try {
-            service.metrics.waitedForGate(Arrays.stream(counts).sum(), System.nanoTime() - askedNanos);
-            for (int turn = 0; turn < counts.length; turn++) {
-                batch.get(turn).decided(decidedRounds.refusesNext() ? Refusals.OVERLOADED : admission, counts[turn]);
-            }
-            decidedRounds.end();
-        } finally {
-            release(admission);
-        }
-    }
-
-    private static void release(Admission admission) {
-        if (admission instanceof Admitted admitted) {
-            admitted.close();
         }
     }
 
@@ -144,12 +99,7 @@ final class Dispatcher {
 
     /** Runs the task on the loop, unless the loop has shut down. Any thread may call it. */
     boolean execute(Runnable task) {
-        try {
-            loop.execute(task);
-            return true;
-        } catch (RejectedExecutionException e) {
-            return false;
-        }
+        return Loops.offer(loop, task);
     }
 
     void wakeStreams() {

@@ -28,14 +28,16 @@ final class Inbox {
         }
     }
 
-    Route nextRoute() {
-        return queue.element().route();
-    }
-
     Request take() {
         Request request = queue.remove();
         queuedBytes -= request.weightBytes();
         return request;
+    }
+
+    /** Undoes {@link #take}. */
+    void putBack(Request request) {
+        queue.addFirst(request);
+        queuedBytes += request.weightBytes();
     }
 
     void resumeIfRoom() {

@@ -3,6 +3,7 @@ package tipfleet.query;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import java.util.function.Consumer;
 
 /** Writes one connection's responses, and counts the bytes that its socket has not taken yet. */
 final class Outbox {
@@ -18,9 +19,15 @@ final class Outbox {
         this.taken = taken;
     }
 
-    /** A buffer that must be given to {@link #send}. */
+    /** A buffer that must be given to {@link #send(ByteBuf)}. */
     ByteBuf newBuffer() {
         return channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+    }
+
+    void send(Consumer<ByteBuf> response) {
+        ByteBuf out = newBuffer();
+        response.accept(out);
+        send(out);
     }
 
     void send(ByteBuf out) {

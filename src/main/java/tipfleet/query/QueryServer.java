@@ -15,17 +15,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.StreamSupport;
 import tipfleet.chain.Endpoint;
 import tipfleet.net.Transport;
 import tipfleet.node.SetupException;
 
 /**
- * A replica's query port.
+ * The query port of a replica or a gateway.
  *
- * <p>A request goes from the socket through {@link RequestDecoder} and {@link Router} into its {@link Connection}'s
- * {@link Inbox}. It is admitted by the {@link TipGate}, at once under a lease or in a {@link Dispatcher}'s batch, answered by
- * {@link Queries} and written by {@link Responses}, all on one event loop. While the {@link DiskWatch} finds the data cold, other threads do the reading.
+ * <p>A request goes from the socket through {@link RequestDecoder} and {@link Router} into its {@link Connection}, and
+ * from there to a {@link Backend}. A replica's is {@link Admissions}: the {@link TipGate} admits the request, {@link
+ * Queries} answers it and {@link Responses} writes it, all on one event loop. While the {@link DiskWatch} finds the
+ * data cold, other threads do the reading. A gateway's is {@link Forwarding}.
  */
 public final class QueryServer implements AutoCloseable {
     /** Longer than the gate takes to decide, so only clients that do not read are cut off by a stop. */
@@ -38,14 +40,14 @@ public final class QueryServer implements AutoCloseable {
     private final Map<EventExecutor, Dispatcher> dispatchers = new LinkedHashMap<>();
     private final Channel listener;
 
-    QueryServer(Endpoint endpoint, Service service, EventLoopGroup loops) {
+    QueryServer(Endpoint endpoint, Service service, Backend.Factory backends, EventLoopGroup loops) {
         this.service = service;
         List<EventExecutor> executors =
                 StreamSupport.stream(loops.spliterator(), false).toList();
         for (EventExecutor loop : executors) {
             long share = service.limits.bufferedBytes() / executors.size();
             loop.execute(ShortSlices::forCallingThread);
-            dispatchers.put(loop, new Dispatcher(service, (EventLoop) loop, share));
+            dispatchers.put(loop, new Dispatcher(service, backends, (EventLoop) loop, share));
         }
         try {
             listener = Transport.bind(loops, new InetSocketAddress(endpoint.host(), endpoint.port()), this::accept);
@@ -68,7 +70,26 @@ public final class QueryServer implements AutoCloseable {
             RpcHandler rpc,
             PrometheusRegistry registry,
             EventLoopGroup loops) {
-        return new QueryServer(endpoint, new Service(limits, gate, rpc, registry, DiskWatch.ofKernel()), loops);
+        return new QueryServer(
+                endpoint, new Service(limits, rpc, registry), new SnapshotSource(gate, DiskWatch.ofKernel()), loops);
+    }
+
+    /**
+     * Listens on the endpoint, and forwards every request that needs a tip.
+     *
+     * @param forwarders is called once for each loop, before this returns
+     * @param rpc only words refusals
+     * @throws SetupException if the port cannot be bound
+     */
+    public static QueryServer forwarding(
+            Endpoint endpoint,
+            QueryLimits limits,
+            Function<EventLoop, Forwarder> forwarders,
+            RpcHandler rpc,
+            PrometheusRegistry registry,
+            EventLoopGroup loops) {
+        Backend.Factory backends = (loop, responder) -> new Forwarding(forwarders.apply(loop), responder);
+        return new QueryServer(endpoint, new Service(limits, rpc, registry), backends, loops);
     }
 
     /** The port in use, which matters when the endpoint asked for any. */

@@ -10,6 +10,7 @@ final class Refusals {
     static final Refused FAILED = of("internal_error", "this replica failed to answer; its log says why");
     static final Refused STOPPING = of("stopping", "this replica is stopping");
     static final Refused NOT_READY = of("not_ready", "this replica cannot answer from the tip now");
+    static final Refused NO_REPLICA = new Refused("no_replica", "no replica can answer now; retry");
 
     private Refusals() {}
 

@@ -6,6 +6,7 @@ import tipfleet.ledger.Bytes;
 /**
  * A request that has arrived in full.
  *
+ * @param target as the client sent it
  * @param headOnly whether the answer's body is left out
  * @param last whether the connection ends after the answer
  * @param known what the client says it has already: If-None-Match, or Last-Event-ID on the stream
@@ -13,6 +14,7 @@ import tipfleet.ledger.Bytes;
  */
 record Request(
         Route route,
+        String target,
         boolean headOnly,
         boolean last,
         @Nullable String known,
@@ -23,10 +25,10 @@ record Request(
 
     /** Something that the server puts in a connection's queue by itself. */
     static Request internal(Route route, boolean last) {
-        return new Request(route, false, last, null, Bytes.EMPTY, BASE_WEIGHT_BYTES);
+        return new Request(route, "", false, last, null, Bytes.EMPTY, BASE_WEIGHT_BYTES);
     }
 
     Request asLast() {
-        return new Request(route, headOnly, true, known, body, weightBytes);
+        return new Request(route, target, headOnly, true, known, body, weightBytes);
     }
 }

@@ -139,7 +139,8 @@ final class RequestDecoder extends HttpRequestDecoder {
                 + request.uri().length()
                 + (known == null ? 0 : known.length())
                 + content.length();
-        return new Request(route, request.method().equals(HttpMethod.HEAD), last, known, content, weight);
+        return new Request(
+                route, request.uri(), request.method().equals(HttpMethod.HEAD), last, known, content, weight);
     }
 
     private void rejectBody(List<Object> out) {

@@ -1,5 +1,6 @@
 package tipfleet.query;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
@@ -94,6 +95,16 @@ final class Responses {
                 .writeBytes(headersOf(tip).naming)
                 .writeBytes(CLOSE)
                 .writeBytes(END_OF_LINE);
+    }
+
+    /** A replica's response, whose header lines give its length unless it is a stream's. */
+    void relayed(ByteBuf out, Request request, Status status, String headers, ByteBuf body) {
+        metrics.responded(request.route(), status);
+        out.writeBytes(status.line).writeCharSequence(headers, ISO_8859_1);
+        if (request.last()) {
+            out.writeBytes(CLOSE);
+        }
+        out.writeBytes(END_OF_LINE).writeBytes(body, body.readerIndex(), body.readableBytes());
     }
 
     private void write(ByteBuf out, Request request, Status status, byte[] headers, ByteBuffer body) {

@@ -47,7 +47,7 @@ final class Router {
     }
 
     /** A request that came through a forward proxy may name the scheme and host too. */
-    private static String withoutAuthority(String target) {
+    static String withoutAuthority(String target) {
         return target.startsWith("/") ? target : target.replaceFirst("^(?i)https?://[^/?#]*", "");
     }
 

@@ -18,7 +18,7 @@ import tipfleet.store.Snapshot;
  * <p>Each event is admitted like a query, so a query that starts after it is never older, on any replica (P2). A
  * client that reads slowly skips tips instead of queueing them, but is always told when one that it saw was abandoned.
  */
-final class Subscription {
+final class Subscription implements EventStream {
     private final Bodies bodies;
 
     /** The last tip sent and its ancestors down to the final height, newest first. */
@@ -54,8 +54,14 @@ final class Subscription {
         announced = true;
     }
 
+    @Override
+    public Route nextTurn() {
+        return new Route.NextEvents(this);
+    }
+
     /** The last event: silence must not pass for a quiet ledger (P3). */
-    void end(ByteBuf out, Refused refused) {
+    @Override
+    public void end(ByteBuf out, Refused refused) {
         event(out, "retry: 1000\nevent: unavailable", bodies.refusal(refused));
     }
 

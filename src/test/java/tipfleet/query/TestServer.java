@@ -43,7 +43,11 @@ final class TestServer implements AutoCloseable {
     }
 
     TestServer(QueryLimits limits, RpcHandler rpc) {
-        server = new QueryServer(new Endpoint("127.0.0.1", 0), new Service(limits, gate, rpc, registry, disk), loops);
+        server = new QueryServer(
+                new Endpoint("127.0.0.1", 0),
+                new Service(limits, rpc, registry),
+                new SnapshotSource(gate, disk),
+                loops);
     }
 
     static QueryLimits limits(int connections, long bufferedBytes, Duration timeouts) {
