@@ -2,6 +2,7 @@ package tipfleet.chain;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import tipfleet.ledger.Hash;
  * @param lastFork the order of the newest block that was not a child of the head. While it stays the same, the head's
  *     branch only grows
  * @param recentSettled the last entries of the settled log, which has {@code settledCount} in all
+ * @param replicas how many the coordinator knew when the head was registered, for one that has lost its roster
  */
 public record Chain(
         long version,
@@ -33,8 +35,9 @@ public record Chain(
         @Nullable Tip tip,
         long lastFork,
         long settledCount,
-        List<Settled> recentSettled) {
-    public static final Chain EMPTY = new Chain(0, null, List.of(), null, 0, 0, List.of());
+        List<Settled> recentSettled,
+        int replicas) {
+    public static final Chain EMPTY = new Chain(0, null, List.of(), null, 0, 0, List.of(), 0);
 
     /** Served blocks are never forgotten, so with this many abandoned ones forks are refused until some settle. */
     static final int MAX_ABANDONED_TIPS = 256;
@@ -75,6 +78,11 @@ public record Chain(
         return tip == null ? 0 : inTree(tip.block().hash()).order();
     }
 
+    /** The head's order; 0 before the first block. */
+    public long headOrder() {
+        return blocks.isEmpty() ? 0 : blocks.getLast().order();
+    }
+
     public Mark mark() {
         return new Mark(
                 version,
@@ -82,24 +90,10 @@ public record Chain(
                 tip == null ? null : tip.block().hash());
     }
 
-    /** Whether this chain has served the other's tip and gone on, so that taking its place moves no tip back. */
-    public boolean supersedes(Chain other) {
-        if (root == null || epoch() <= other.epoch() || settledCount < other.settledCount) {
-            return false;
-        } else if (other.tip == null) {
-            return true;
-        }
-        BlockInfo theirs = other.tip.block();
-        Registered entry = find(theirs.hash());
-        return entry == null
-                ? known(theirs.hash()) != null || theirs.height() <= root.height()
-                : entry.served() && entry.order() <= tipOrder();
-    }
-
     /** This chain in the place of another. It counts as a fork, since orders that meant the other's blocks are void. */
     public Chain replacing(Chain other) {
         long next = Math.max(version, other.version) + 1;
-        return new Chain(next, root, blocks, tip, next, settledCount, recentSettled);
+        return new Chain(next, root, blocks, tip, next, settledCount, recentSettled, replicas);
     }
 
     /** Looks in the tree. */
@@ -152,6 +146,20 @@ public record Chain(
         return headBranch().stream().filter(entry -> entry.order() > tipOrder).toList();
     }
 
+    /** The blocks that are newer than the tip, on any branch, oldest first. */
+    public List<Registered> newerThanTip() {
+        long tipOrder = tipOrder();
+        return blocks.stream().filter(entry -> entry.order() > tipOrder).toList();
+    }
+
+    /** The blocks that must be kept for ever, as far as this chain remembers them. */
+    public Set<BlockInfo> served() {
+        Set<BlockInfo> served = new LinkedHashSet<>();
+        recentSettled.forEach(entry -> served.add(entry.block()));
+        blocks.stream().filter(Registered::served).forEach(entry -> served.add(entry.block()));
+        return served;
+    }
+
     /**
      * Says what registering the block would do. The limit counts heights, not blocks, so a fork always has room,
      * however long the tip has been held. It is waived when the tip is the head, since waiting would not help
@@ -195,13 +203,13 @@ public record Chain(
     /** Applies an event that {@link #judge} allowed or {@link #moveTip} made, at this version. */
     public Chain apply(ChainEvent event) {
         return switch (event) {
-            case ChainEvent.BlockRegistered(BlockInfo block) -> withBlock(block);
+            case ChainEvent.BlockRegistered(BlockInfo block, int known) -> withBlock(block, known);
             case ChainEvent.TipMoved(Hash block, long finalHeight, long applied) ->
                 withTip(block, finalHeight, applied);
         };
     }
 
-    private Chain withBlock(BlockInfo block) {
+    private Chain withBlock(BlockInfo block, int known) {
         long order = version + 1;
         List<Registered> tree = new ArrayList<>(blocks);
         tree.add(new Registered(block, order, false));
@@ -209,7 +217,7 @@ public record Chain(
             forgetDeadBlocks(tree, branch(block.parent()));
         }
         Root base = root == null ? new Root(block.height() - 1, block.parent()) : root;
-        return new Chain(order, base, tree, tip, forks(block) ? order : lastFork, settledCount, recentSettled);
+        return new Chain(order, base, tree, tip, forks(block) ? order : lastFork, settledCount, recentSettled, known);
     }
 
     /** Forgets whole subtrees, so that every block left has its parent. */
@@ -225,7 +233,7 @@ public record Chain(
 
     private Chain withTip(Hash hash, long finalHeight, long applied) {
         Registered next = inTree(hash);
-        if (root == null || !successors().contains(next) || next.height() <= finalHeight) {
+        if (root == null || next.order() <= tipOrder() || next.height() <= finalHeight) {
             throw new IllegalStateException("block " + next.block() + " cannot follow the tip " + tip);
         }
         List<Registered> branch = branch(hash);
@@ -253,7 +261,7 @@ public record Chain(
         int kept = Math.min(settled.size(), Math.clamp(count - applied, RECENT_SETTLED, MAX_RECENT_SETTLED));
         List<Settled> recent = settled.subList(settled.size() - kept, settled.size());
         Tip moved = new Tip(epoch() + 1, next.block(), finalHeight);
-        return new Chain(version + 1, base, tree, moved, lastFork, count, recent);
+        return new Chain(version + 1, base, tree, moved, lastFork, count, recent, replicas);
     }
 
     private boolean forks(BlockInfo block) {

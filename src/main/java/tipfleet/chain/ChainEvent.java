@@ -4,7 +4,8 @@ import tipfleet.ledger.Hash;
 
 /** One step of a {@link Chain}. Copies that apply the same events in the same order are equal. */
 public sealed interface ChainEvent {
-    record BlockRegistered(BlockInfo block) implements ChainEvent {}
+    /** A new head. {@code replicas} is how many the coordinator has on its roster, gone ones included. */
+    record BlockRegistered(BlockInfo block, int replicas) implements ChainEvent {}
 
     /**
      * The tip has moved to this block.

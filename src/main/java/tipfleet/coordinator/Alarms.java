@@ -18,6 +18,8 @@ final class Alarms {
     /** A straggler is benched within this time, so a longer wait has a cause that will not mend itself. */
     private static final long HELD_NANOS = SECONDS.toNanos(3);
 
+    private static final int MAX_NAMED = 20;
+
     private Alarms() {}
 
     static List<Alarm> of(Observation seen, RaftMember member) {
@@ -51,14 +53,9 @@ final class Alarms {
                     "the tip has waited %d s: %s"
                             .formatted(NANOSECONDS.toSeconds(leading.waitingNanos()), explain(leading.waitingFor()))));
         }
-        if (leading != null && leading.unheard() > 0) {
-            alarms.add(new Alarm(
-                    "replicas_unheard",
-                    "nothing is served until " + leading.unheard()
-                            + " more of the replicas have been heard, since they may know a later tip."
-                            + " If they are gone for good, `tipfleet drain` that many"));
-        }
-        if (leading != null && seen.peers().feeds().isEmpty()) {
+        if (leading != null && leading.unheard().count() > 0) {
+            alarms.add(new Alarm("replicas_unheard", explain(leading.unheard())));
+        } else if (leading != null && seen.peers().feeds().isEmpty()) {
             alarms.add(new Alarm("no_feed", "no feed is connected, so no block can be published"));
         }
         List<FleetStatus.Replica> troubled = seen.status().replicas().stream()
@@ -78,6 +75,21 @@ final class Alarms {
         return "this node cannot vote until it has checked its log against that of " + String.join(", ", awaited)
                 + ". If a disk is lost for good, see `tipfleet members --help`; a new cluster needs `tipfleet coordinator"
                 + " --create` first";
+    }
+
+    private static String explain(FleetStatus.Unheard unheard) {
+        List<String> absent = unheard.absent();
+        List<String> who = new ArrayList<>(absent.subList(0, Math.min(absent.size(), MAX_NAMED)));
+        if (absent.size() > MAX_NAMED) {
+            who.add(absent.size() - MAX_NAMED + " more that are listed as gone");
+        }
+        if (unheard.count() > absent.size()) {
+            who.add(unheard.count() - absent.size() + " whose joining the log has lost");
+        }
+        return (unheard.inDoubt() ? "the log may be from a backup, so " : "")
+                + "nothing is served until %d more of the replicas have been heard, since they may know a later tip. Absent: %s."
+                        .formatted(unheard.count(), String.join(", ", who))
+                + " Start them, or `tipfleet drain` those that are gone for good";
     }
 
     private static String explain(FleetStatus.Wait wait) {

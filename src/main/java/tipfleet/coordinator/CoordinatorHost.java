@@ -89,9 +89,8 @@ final class CoordinatorHost {
             }
             if (outcome instanceof Outcome.ChainReplaced && command instanceof Command.AdoptChain adoption) {
                 LOG.warn(
-                        "the log had lost tips, as happens when most coordinator disks are old; took them up to epoch {} from {}",
-                        adoption.chain().epoch(),
-                        adoption.from());
+                        "the log had lost tips, as happens when most coordinator disks are old; took them from the replicas, up to epoch {}",
+                        adoption.chain().epoch());
             }
             CompletableFuture<Outcome> asked = command instanceof Command.Drain drain ? drains.remove(drain) : null;
             if (asked != null) {
@@ -104,11 +103,11 @@ final class CoordinatorHost {
         post(now -> coordinator.restore(snapshot, now));
     }
 
-    void elected(int term) {
+    void elected(int term, int doubt) {
         post(now -> {
             leadingTerm = term;
             traffic.elections.increment();
-            coordinator.elected(term, now);
+            coordinator.elected(term, doubt, now);
             LOG.info("leading in term {}", term);
         });
     }

@@ -67,7 +67,7 @@ final class Rehearsal implements Effects {
         }
         BlockInfo head = null;
         for (int term = 1; term <= TERMS; term++) {
-            coordinator.elected(term, now);
+            coordinator.elected(term, 0, now);
             pass(BLOCK_INTERVAL);
             fromFeed(new FromFeed.Subscribe(Pretence.peer("feed")));
             LivePeers peers = coordinator.livePeers();
@@ -152,7 +152,12 @@ final class Rehearsal implements Effects {
         public void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal) {}
 
         @Override
-        public void epochReached(Chain chain) {}
+        public void remember(Chain chain) {}
+
+        @Override
+        public boolean hasFile(BlockInfo block) {
+            return true;
+        }
 
         @Override
         public void left() {}

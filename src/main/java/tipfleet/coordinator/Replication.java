@@ -56,8 +56,8 @@ final class Replication implements LogListener {
     }
 
     @Override
-    public void elected(int term) {
-        host.elected(term);
+    public void elected(int term, int doubt) {
+        host.elected(term, doubt);
     }
 
     @Override

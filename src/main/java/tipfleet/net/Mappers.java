@@ -1,6 +1,8 @@
 package tipfleet.net;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -12,6 +14,7 @@ import tipfleet.ledger.Hash;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationContext;
@@ -33,7 +36,8 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  *
  * <p>A value whose declared type is a sealed interface is written as {@code ["SimpleName", {components}]}, and only
  * the permitted records can be read back. Record and component names are therefore part of the wire and disk formats.
- * Unknown components are ignored, which leaves room to add some.
+ * Unknown components are ignored, and in CBOR an absent one is null, zero or an empty list. So a component can be added
+ * within a version of a format, and releases with and without it read each other.
  */
 public final class Mappers {
     /** For people and HTTP APIs: hashes are hex. */
@@ -45,7 +49,10 @@ public final class Mappers {
 
     /** For links and the Raft log: hashes are bytes. */
     public static final ObjectMapper CBOR = configure(
-            CBORMapper.builder(),
+            CBORMapper.builder()
+                    .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                    .withConfigOverride(
+                            List.class, lists -> lists.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))),
             new SimpleModule()
                     .addSerializer(Bytes.class, writing(Bytes::array))
                     .addDeserializer(Bytes.class, reading(in -> Bytes.wrap(in.getBinaryValue())))

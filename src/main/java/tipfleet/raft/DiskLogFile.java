@@ -8,14 +8,31 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.node.DurableFiles;
 
 /** A log file on a real disk. */
-public record DiskLogFile(Path path) implements LogFile {
+public final class DiskLogFile implements LogFile {
     private static final Logger LOG = LoggerFactory.getLogger(DiskLogFile.class);
     private static final long SLOW_MILLIS = 250;
+
+    /** A write sets both of a file's times, and the rename after it only one. */
+    private static final Duration WRITE_TO_RENAME = Duration.ofSeconds(1);
+
+    private final Path path;
+
+    /** Outlives a failed replacement, so that retries on a full disk do not pile seals up. */
+    private @Nullable Seal nextSeal;
+
+    public DiskLogFile(Path path) {
+        this.path = path.toAbsolutePath();
+    }
 
     @Override
     public byte[] read() throws IOException {
@@ -37,10 +54,34 @@ public record DiskLogFile(Path path) implements LogFile {
     }
 
     @Override
-    public void replace(byte[] content) throws IOException {
+    public void replace(Function<String, byte[]> content) throws IOException {
         long start = System.nanoTime();
-        DurableFiles.write(path, content);
+        Seal seal = nextSeal == null ? Seal.create(path) : nextSeal;
+        nextSeal = seal;
+        DurableFiles.write(path, content.apply(seal.identity()));
+        nextSeal = null;
+        for (Seal old : Seal.beside(path)) {
+            if (!old.equals(seal)) {
+                Files.delete(old.path());
+            }
+        }
         warnIfSlow(start);
+    }
+
+    @Override
+    public boolean isOriginal(String seal) throws IOException {
+        for (Seal present : Seal.beside(path)) {
+            if (present.identity().equals(seal)) {
+                return !isBackdated();
+            }
+        }
+        return false;
+    }
+
+    /** A tool such as rsync leaves an unchanged seal alone. But it gives the log the backup's time of modification. */
+    private boolean isBackdated() throws IOException {
+        Instant changed = ((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant();
+        return Files.getLastModifiedTime(path).toInstant().plus(WRITE_TO_RENAME).isBefore(changed);
     }
 
     private void warnIfSlow(long startNanos) {

@@ -24,8 +24,15 @@ final class DurableLog {
     private static final byte[] FORMAT = "tipfleet raft log, version 1".getBytes(UTF_8);
     private static final Codec<Change> CODEC = new Codec<>(Change.class);
 
-    /** Sets the term and vote, then replaces every entry above {@code keptIndex}. Only the first has a snapshot. */
-    record Change(int term, @Nullable String vote, @Nullable Snapshot snapshot, long keptIndex, List<Entry> entries) {}
+    /** Sets the term and vote, then replaces every entry above {@code keptIndex}. Only the first has the last three. */
+    record Change(
+            int term,
+            @Nullable String vote,
+            long keptIndex,
+            List<Entry> entries,
+            @Nullable Snapshot snapshot,
+            @Nullable String seal,
+            int doubt) {}
 
     private final LogFile file;
     private final LongSupplier nanos;
@@ -34,7 +41,9 @@ final class DurableLog {
     private @Nullable Snapshot snapshot;
     private @Nullable String vote;
     private int term;
+    private int doubt;
     private boolean intact;
+    private boolean copied;
 
     private long syncedIndex;
     private boolean termChanged;
@@ -56,13 +65,17 @@ final class DurableLog {
                     + "); start the release that wrote it");
         }
         DurableLog log = new DurableLog(file, nanos);
-        payloads.stream().skip(1).map(CODEC::decode).forEach(log::replay);
-        log.intact = payloads.size() >= 2 && !scan.damaged();
+        List<Change> changes = payloads.stream().skip(1).map(CODEC::decode).toList();
+        changes.forEach(log::replay);
+        log.intact = !changes.isEmpty() && !scan.damaged();
+        String seal = log.intact ? changes.getFirst().seal() : null;
+        log.copied = log.intact && (seal == null || !file.isOriginal(seal));
         return log;
     }
 
     private void replay(Change change) {
         setTerm(change.term(), change.vote());
+        doubt = Math.max(doubt, change.doubt());
         if (change.snapshot() != null) {
             snapshot = change.snapshot();
         }
@@ -73,6 +86,16 @@ final class DurableLog {
     /** False if the file was missing or damaged, so that it is known to have forgotten promises. */
     boolean isIntact() {
         return intact;
+    }
+
+    /** True if the file is intact but is not known to be the one that this member wrote, so that it may be a backup. */
+    boolean isCopied() {
+        return copied;
+    }
+
+    /** See {@link Envelope#doubt}. */
+    int doubt() {
+        return doubt;
     }
 
     int term() {
@@ -118,7 +141,8 @@ final class DurableLog {
     }
 
     /** Replaces everything, durably and in one step. */
-    void reset(int newTerm, @Nullable String newVote, LogImage image) throws IOException {
+    void reset(int newTerm, @Nullable String newVote, int newDoubt, LogImage image) throws IOException {
+        doubt = newDoubt;
         setTerm(newTerm, newVote);
         snapshot = image.snapshot();
         entries.clear();
@@ -126,6 +150,7 @@ final class DurableLog {
         needsRewrite = true;
         sync();
         intact = true;
+        copied = false;
     }
 
     /** Makes a changed term or vote durable. A new term and the vote in it thus cost one sync, not two. */
@@ -138,12 +163,13 @@ final class DurableLog {
     void sync() throws IOException {
         long start = nanos.getAsLong();
         if (needsRewrite) {
-            file.replace(Frames.frame(FORMAT, CODEC.encode(new Change(term, vote, snapshot, 0, entries))));
+            file.replace(seal ->
+                    Frames.frame(FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, seal, doubt))));
         } else if (termChanged || entriesChanged) {
             List<Entry> added = entries.stream()
                     .filter(entry -> entry.position().index() > syncedIndex)
                     .toList();
-            file.append(Frames.frame(CODEC.encode(new Change(term, vote, null, syncedIndex, added))));
+            file.append(Frames.frame(CODEC.encode(new Change(term, vote, syncedIndex, added, null, null, 0))));
         } else {
             return;
         }

@@ -1,6 +1,7 @@
 package tipfleet.raft;
 
 import java.io.IOException;
+import java.util.function.Function;
 
 /** The one file of a member. Every change is durable when its call returns. */
 public interface LogFile {
@@ -10,6 +11,9 @@ public interface LogFile {
     /** Adds to content that {@link #replace} wrote. A crash may leave any part of the addition. */
     void append(byte[] bytes) throws IOException;
 
-    /** Replaces the content. A crash leaves the old or the new. */
-    void replace(byte[] content) throws IOException;
+    /** Replaces the content, which is made from a new seal and must record it. A crash leaves the old or the new. */
+    void replace(Function<String, byte[]> content) throws IOException;
+
+    /** Whether this is the very file that was written with that seal. A copy is not, and may be a backup of any age. */
+    boolean isOriginal(String seal) throws IOException;
 }

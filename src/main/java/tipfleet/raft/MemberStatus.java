@@ -6,6 +6,7 @@ import tipfleet.raft.LogImage.Position;
 /**
  * What a member says of itself.
  *
+ * @param copied it is starting from a log that is intact, but is not the file that it wrote
  * @param syncNanos the quickest of its last few disk syncs
  * @param slowestSyncNanos the slowest of them
  * @param diskTrouble why it cannot write its log, and so has stepped aside
@@ -14,6 +15,7 @@ public record MemberStatus(
         Role role,
         int term,
         Position end,
+        boolean copied,
         long syncNanos,
         long slowestSyncNanos,
         Reach reach,

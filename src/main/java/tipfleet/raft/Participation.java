@@ -45,7 +45,7 @@ final class Participation {
         this.host = host;
         this.postbox = postbox;
         this.listener = listener;
-        this.log = DurableLog.open(host.file(), host.logThread()::nanos);
+        this.log = openLog();
         this.emptyState = listener.snapshot();
         this.recovery = newRecovery();
         this.status = describe();
@@ -77,7 +77,14 @@ final class Participation {
         Role starting = log.isIntact() ? Role.RECOVERING : Role.BLANK;
         Role role = running == null ? starting : running.leads(log.term()) ? Role.LEADER : Role.FOLLOWER;
         return new MemberStatus(
-                role, log.term(), log.end(), log.syncNanos(), log.slowestSyncNanos(), listener.reach(), diskTrouble);
+                role,
+                log.term(),
+                log.end(),
+                log.isCopied(),
+                log.syncNanos(),
+                log.slowestSyncNanos(),
+                listener.reach(),
+                diskTrouble);
     }
 
     void tick() {
@@ -114,7 +121,7 @@ final class Participation {
             running.stop();
         }
         try {
-            log = DurableLog.open(host.file(), host.logThread()::nanos);
+            log = openLog();
         } catch (IOException e) {
             listener.failed(e);
         }
@@ -138,13 +145,25 @@ final class Participation {
             return;
         }
         try {
-            log.reset(Math.max(recovery.highestTerm(), log.term()), group.self(), recovery.log());
+            writeLog(recovery);
         } catch (IOException e) {
             stepAside(e);
             return;
         }
         recovery = null;
         takePart();
+    }
+
+    /** A doubt begins a new term, so that no leader carries on without hearing of it. */
+    private void writeLog(Recovery finished) throws IOException {
+        boolean doubted = finished.mayLackCommits();
+        int term = Math.max(finished.highestTerm(), log.term()) + (doubted ? 1 : 0);
+        log.reset(term, group.self(), Math.max(postbox.doubt(), doubted ? term : 0), finished.log());
+        postbox.raiseDoubt(log.doubt());
+        if (doubted) {
+            LOG.warn(
+                    "most of the coordinators' logs are copies or are lost, so every replica will be asked for later tips");
+        }
     }
 
     private void takePart() {
@@ -162,6 +181,12 @@ final class Participation {
     }
 
     private Recovery newRecovery() {
-        return new Recovery(group, host.random().nextLong(), log.isIntact(), log.term(), log.image());
+        return new Recovery(group, host.random().nextLong(), log);
+    }
+
+    private DurableLog openLog() throws IOException {
+        DurableLog opened = DurableLog.open(host.file(), host.logThread()::nanos);
+        postbox.raiseDoubt(opened.doubt());
+        return opened;
     }
 }

@@ -3,6 +3,7 @@ package tipfleet.raft;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /**
@@ -17,6 +18,7 @@ final class Postbox {
     private final List<String> peers;
     private final BiConsumer<String, Envelope> network;
     private final Map<String, Long> echoes = new ConcurrentHashMap<>();
+    private final AtomicInteger doubt = new AtomicInteger();
     private volatile long ticket;
 
     Postbox(Group group, BiConsumer<String, Envelope> network, long ticket) {
@@ -26,7 +28,7 @@ final class Postbox {
     }
 
     void send(String peer, PeerMessage message) {
-        network.accept(peer, new Envelope(ticket, echoes.getOrDefault(peer, 0L), message));
+        network.accept(peer, new Envelope(ticket, echoes.getOrDefault(peer, 0L), doubt(), message));
     }
 
     void broadcast(PeerMessage message) {
@@ -35,6 +37,16 @@ final class Postbox {
 
     void received(String peer, Envelope envelope) {
         echoes.put(peer, envelope.ticket());
+        raiseDoubt(envelope.doubt());
+    }
+
+    /** See {@link Envelope#doubt}. */
+    int doubt() {
+        return doubt.get();
+    }
+
+    void raiseDoubt(int term) {
+        doubt.accumulateAndGet(term, Math::max);
     }
 
     void changeTicket(long fresh) {

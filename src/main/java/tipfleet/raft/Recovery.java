@@ -33,6 +33,7 @@ final class Recovery {
     private final Group group;
     private final long start;
     private final boolean intact;
+    private final boolean copied;
     private final Map<String, MemberStatus> reports = new HashMap<>();
     private final Set<String> writtenOff = new HashSet<>();
     private LogImage log;
@@ -40,12 +41,13 @@ final class Recovery {
     private int fenceTerm;
     private OptionalLong enoughSinceNanos = OptionalLong.empty();
 
-    Recovery(Group group, long start, boolean intact, int term, LogImage log) {
+    Recovery(Group group, long start, DurableLog own) {
         this.group = group;
         this.start = start;
-        this.intact = intact;
-        this.highestTerm = term;
-        this.log = log;
+        this.intact = own.isIntact();
+        this.copied = own.isCopied();
+        this.highestTerm = own.term();
+        this.log = own.image();
     }
 
     Inquiry inquiry() {
@@ -95,6 +97,17 @@ final class Recovery {
             fenceTerm = highestTerm + 1;
         }
         return leaderHeard || isMajority(peer -> isWitness(peer) && peer.term() >= fenceTerm);
+    }
+
+    /**
+     * Whether a whole quorum may have forgotten an entry: the logs that show no sign of having gone back, this member's
+     * among them, are too few to overlap every quorum. Raft cannot mend that, so it tells its leaders.
+     */
+    boolean mayLackCommits() {
+        long originals = reports.values().stream()
+                .filter(peer -> isWitness(peer) && !peer.copied())
+                .count();
+        return originals + (intact && !copied ? 1 : 0) < group.majority();
     }
 
     LogImage log() {

@@ -73,17 +73,20 @@ final class Importer implements AutoCloseable {
     private final Merger merger;
 
     private volatile Chain chain = Chain.EMPTY;
+    private Chain remembered;
     private List<Settled> unapplied = List.of();
     private boolean planQueued;
 
     Importer(
             BlockStore store,
+            Chain remembered,
             Relay relay,
             Network network,
             Stalls stalls,
             ImportPlan.Limits limits,
             Consumer<Progress> onProgress) {
         this.store = store;
+        this.remembered = remembered;
         this.limits = limits;
         this.onProgress = onProgress;
         fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
@@ -104,6 +107,10 @@ final class Importer implements AutoCloseable {
     void chainChanged(Chain newest) {
         chain = newest;
         thenPlan(() -> {});
+    }
+
+    void chainStored(Chain stored) {
+        thenPlan(() -> remembered = stored);
     }
 
     void sourcesChanged(Sources sources) {
@@ -137,8 +144,12 @@ final class Importer implements AutoCloseable {
         planQueued = false;
         Chain planned = chain;
         Inventory inventory = store.inventory();
-        Stock stock =
-                new Stock(inventory.settledCount(), unapplied, Set.copyOf(inventory.unsettled()), inventory.damaged());
+        Stock stock = new Stock(
+                inventory.settledCount(),
+                unapplied,
+                Set.copyOf(inventory.unsettled()),
+                inventory.damaged(),
+                remembered);
         ImportPlan plan = ImportPlan.of(planned, stock, limits);
         unapplied = plan.unapplied();
         if (stock.applied() == 0) {
@@ -151,7 +162,7 @@ final class Importer implements AutoCloseable {
         fetcher.want(
                 inventory.recovering() ? inventory.damaged() : plan.fetch(),
                 block -> planned.find(block.hash()) != null);
-        merger.offer(applicable(stock.files()));
+        merger.offer(ready(plan.applicable(), stock.files()));
         boolean readsLog = plan.logGap() && !inventory.recovering() && unapplied.size() < PeerApi.PAGE_ENTRIES;
         if (readsLog) {
             peerLog.read(stock.applied() + unapplied.size());
@@ -181,9 +192,9 @@ final class Importer implements AutoCloseable {
     }
 
     /** An abandoned block that no peer supplies is passed over, and stays owed: it must not stop the final chain. */
-    private List<Settled> applicable(Set<BlockInfo> files) {
+    private List<Settled> ready(List<Settled> applicable, Set<BlockInfo> files) {
         List<Settled> entries = new ArrayList<>();
-        for (Settled entry : unapplied) {
+        for (Settled entry : applicable) {
             if (!files.contains(entry.block()) && !(entry.abandoned() && fetcher.overdue(entry.block()))) {
                 break;
             }
@@ -197,8 +208,8 @@ final class Importer implements AutoCloseable {
         if (inventory.damagedUnsettled().isEmpty()) {
             return plan.discard();
         }
-        Stock mended =
-                new Stock(inventory.settledCount(), unapplied, Set.copyOf(inventory.damagedUnsettled()), List.of());
+        Stock mended = new Stock(
+                inventory.settledCount(), unapplied, Set.copyOf(inventory.damagedUnsettled()), List.of(), remembered);
         return Stream.concat(plan.discard().stream(), ImportPlan.of(planned, mended, limits).discard().stream())
                 .toList();
     }

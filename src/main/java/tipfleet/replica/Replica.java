@@ -53,10 +53,11 @@ public final class Replica implements AutoCloseable {
         DataDirectory data = parts.add(
                 DataDirectory.open(settings.data(), network.credentials().cluster(), "replica"));
         Metrics.diskFree(metrics, data);
-        CompletableFuture<Importer> repairer = new CompletableFuture<>();
+        CompletableFuture<Importer> importing = new CompletableFuture<>();
         store = parts.add(
-                BlockStore.open(data.path(), settings.store(), () -> repairer.thenAccept(Importer::storeDamaged)));
-        chainFile = parts.add(new ChainFile(data.resolve("chain")));
+                BlockStore.open(data.path(), settings.store(), () -> importing.thenAccept(Importer::storeDamaged)));
+        chainFile = parts.add(new ChainFile(
+                data.resolve("chain"), store, chain -> importing.thenAccept(each -> each.chainStored(chain))));
         report = new ProgressReport(settings.id(), metrics);
         this.warmUp = warmUp;
 
@@ -68,12 +69,13 @@ public final class Replica implements AutoCloseable {
         }
         relay = parts.add(Relay.start(
                 network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
-        importer = parts.add(new Importer(store, relay, network, stalls, settings.retention(), this::progressed));
+        importer = parts.add(new Importer(
+                store, chainFile.stored(), relay, network, stalls, settings.retention(), this::progressed));
 
         EventLoop control = loops.control().next();
         Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());
         session = new SessionHost(
-                self, settings.readMode(), chainFile.read(settings.forgetEpoch()), control, store, new Wiring());
+                self, settings.readMode(), chainFile.recall(settings.forgetEpoch()), control, store, new Wiring());
         queries = QueryServer.start(
                 new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
                 QueryLimits.DEFAULT,
@@ -84,7 +86,7 @@ public final class Replica implements AutoCloseable {
 
         peerApi.start();
         importer.start();
-        repairer.complete(importer);
+        importing.complete(importer);
         parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
     }
 
@@ -138,7 +140,7 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-        public void epochReached(Chain chain) {
+        public void remember(Chain chain) {
             chainFile.store(chain);
         }
     }

@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Sources;
@@ -39,12 +40,13 @@ final class SessionHost {
         /** A new tip may be admitted now, or is about to be. */
         void tipChanged();
 
-        void epochReached(Chain chain);
+        void remember(Chain chain);
     }
 
     private final String id;
     private final EventLoop loop;
     private final Listener listener;
+    private final BlockStore store;
     private final Gate gate;
     private final ReplicaSession session;
     private final DeadlineTimer timer;
@@ -58,6 +60,7 @@ final class SessionHost {
         this.highestEpoch = newestHeard.epoch();
         this.loop = loop;
         this.listener = listener;
+        this.store = store;
         session = new ReplicaSession(self, new SecureRandom().nextLong(), mode, newestHeard, new Effects());
         timer = new DeadlineTimer(loop, session::nextDeadlineNanos, session::tick);
         gate = new Gate(store, callback -> submit(now -> session.confirm(callback, now)));
@@ -139,9 +142,14 @@ final class SessionHost {
         }
 
         @Override
-        public void epochReached(Chain chain) {
+        public void remember(Chain chain) {
             highestEpoch = chain.epoch();
-            listener.epochReached(chain);
+            listener.remember(chain);
+        }
+
+        @Override
+        public boolean hasFile(BlockInfo block) {
+            return store.hasUnsettled(block.hash());
         }
 
         @Override

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.blockfile.BlockFile;
 import tipfleet.blockfile.ChunkDigests;
@@ -104,12 +105,14 @@ public final class Archive {
     /** Null if no folder has the block. Throws if some do, and no copy can be read. */
     private <T> @Nullable T find(Hash hash, Reader<T> reader) throws IOException {
         List<String> failures = new ArrayList<>();
-        for (StoreFolder store : stores) {
+        for (Path file : stores.stream()
+                .flatMap(store -> Stream.of(store.block(hash), store.kept(hash)))
+                .toList()) {
             try {
-                return reader.read(store.block(hash));
+                return reader.read(file);
             } catch (IOException e) {
                 if (!(e instanceof NoSuchFileException)) {
-                    failures.add(store.block(hash) + ": " + e);
+                    failures.add(file + ": " + e);
                 }
             }
         }

@@ -109,6 +109,15 @@ final class BlockFiles implements AutoCloseable {
         }
     }
 
+    /** Durably gives the file a second name, which nothing deletes. */
+    void keep(Hash block) throws IOException {
+        DurableFiles.createDirectories(folder.kept());
+        if (Files.notExists(folder.kept(block)) && Files.exists(folder.block(block))) {
+            Files.createLink(folder.kept(block), folder.block(block));
+        }
+        DurableFiles.sync(folder.kept());
+    }
+
     void delete(BlockInfo block) throws IOException {
         delete(block.hash());
         unmark(block);

@@ -95,6 +95,11 @@ public final class BlockStore implements AutoCloseable {
         return info(hash) != null;
     }
 
+    /** Never waits for the disk. */
+    public boolean hasUnsettled(Hash hash) {
+        return shelf.holdings().unsettled().containsKey(hash);
+    }
+
     /** Any stored block that is not known to be damaged. */
     public @Nullable BlockInfo info(Hash hash) {
         return files.isDamaged(hash) ? null : shelf.info(hash);
@@ -148,6 +153,13 @@ public final class BlockStore implements AutoCloseable {
     /** Deletes a block that will never settle. It does nothing to a settled block, or while the base is rebuilt. */
     public void discard(Hash hash) throws IOException {
         shelf.discard(hash, block -> !settler.mayBeLogged(block));
+    }
+
+    /** Lets the {@link Archive} find an unsettled block even after it has been discarded. */
+    public void keepForExport(Hash hash) throws IOException {
+        if (hasUnsettled(hash)) {
+            files.keep(hash);
+        }
     }
 
     /** How many entries have been applied. After a start or damage it is low, until {@link #recover} is done. */

@@ -19,6 +19,7 @@ import tipfleet.node.Units;
  * blocks/XX/HASH.block            every stored block; XX is the hash's last byte
  * unsettled/HASH.DIGEST.SIZE      an empty marker for each block that is not in the base, so a start lists only these
  * missing/HASH                    the record of an abandoned block that settled before its file arrived
+ * kept/HASH.block                 a second name for a served block that the coordinator may have forgotten
  * settled.log
  * base/                           RocksDB; it can be rebuilt from the log and the block files
  * staging/                        unfinished files; emptied at each start
@@ -64,6 +65,14 @@ record StoreFolder(Path root) {
 
     Path missing(Hash hash) {
         return missing().resolve(hash.toString());
+    }
+
+    Path kept() {
+        return root.resolve("kept");
+    }
+
+    Path kept(Hash hash) {
+        return kept().resolve(hash + ".block");
     }
 
     Path log() {

@@ -19,26 +19,6 @@ class ChainTest {
     private final GrowingChain chain = new GrowingChain(3);
 
     @Test
-    void aChainSupersedesOnlyOneWhoseTipItHasLeftBehind() {
-        GrowingChain full = new GrowingChain(16);
-        BlockInfo first = full.add(null);
-        full.serve(first);
-        Chain backup = full.get();
-        BlockInfo second = full.add(first);
-        full.serve(second);
-        full.serve(full.add(second));
-        BlockInfo rival = full.add(first);
-        Chain goneAnotherWay = backup.apply(new ChainEvent.BlockRegistered(rival));
-        goneAnotherWay = goneAnotherWay.apply(goneAnotherWay.moveTip(rival.hash(), 16, 0));
-
-        assertThat(full.get().supersedes(backup)).isTrue();
-        assertThat(full.get().supersedes(Chain.EMPTY)).isTrue();
-        assertThat(backup.supersedes(full.get())).isFalse();
-        assertThat(full.get().supersedes(full.get())).isFalse();
-        assertThat(full.get().supersedes(goneAnotherWay)).isFalse();
-    }
-
-    @Test
     void knownBlockNeverMovesTheHeadAndOtherContentConflicts() {
         BlockInfo first = chain.add(null);
         BlockInfo head = chain.add(first);
@@ -161,7 +141,7 @@ class ChainTest {
         BlockInfo first = chain.add(null);
         Chain copy = chain.get();
         List<ChainEvent> events =
-                List.of(new ChainEvent.BlockRegistered(first), new ChainEvent.BlockRegistered(chain.add(first)));
+                List.of(new ChainEvent.BlockRegistered(first, 2), new ChainEvent.BlockRegistered(chain.add(first), 2));
 
         assertThat(new ChainUpdate.Events(0, events).applyTo(copy)).isEqualTo(chain.get());
         assertThat(new ChainUpdate.Events(2, events).applyTo(copy)).isSameAs(copy);

@@ -33,7 +33,7 @@ public final class GrowingChain {
     public Verdict offer(BlockInfo block) {
         Verdict verdict = chain.judge(block, MAX_AHEAD);
         if (verdict == Verdict.REGISTERED) {
-            chain = chain.apply(new ChainEvent.BlockRegistered(block));
+            chain = chain.apply(new ChainEvent.BlockRegistered(block, 2));
         }
         return verdict;
     }

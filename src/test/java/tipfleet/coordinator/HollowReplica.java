@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
+import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Sources;
 import tipfleet.chain.Tip;
@@ -127,7 +128,12 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     public void standingChanged(ReplicaState state, Confirmation.Refusal refusal) {}
 
     @Override
-    public void epochReached(Chain chain) {}
+    public void remember(Chain chain) {}
+
+    @Override
+    public boolean hasFile(BlockInfo block) {
+        return true;
+    }
 
     @Override
     public void left() {}

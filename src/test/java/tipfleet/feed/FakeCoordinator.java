@@ -106,7 +106,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
             case FromFeed.Register(BlockInfo block) -> {
                 Verdict verdict = chain.judge(block, MAX_AHEAD);
                 if (verdict == Verdict.REGISTERED) {
-                    apply(new ChainEvent.BlockRegistered(block));
+                    apply(new ChainEvent.BlockRegistered(block, 2));
                 }
                 if (!losesAnswers) {
                     send(new ToFeed.Judged(term, block, verdict));

@@ -20,7 +20,7 @@ class SpoolTest {
 
     private final EncodedBlock block = EncodedBlock.of(new RandomBlocks(1, 5, 5).block(1, new Hash(9, 9, 9, 9), 3));
     private final Hash digest = block.info().digest();
-    private final Chain unsettled = Chain.EMPTY.apply(new ChainEvent.BlockRegistered(block.info()));
+    private final Chain unsettled = Chain.EMPTY.apply(new ChainEvent.BlockRegistered(block.info(), 2));
     private long nowNanos;
     private Spool spool;
 

@@ -166,7 +166,12 @@ final class UpFleet implements AutoCloseable {
     }
 
     Launcher.Result export(Object... arguments) throws IOException, InterruptedException {
-        List<Object> words = new ArrayList<>(List.of("export", "--dir", directory));
+        return run("export", arguments);
+    }
+
+    /** Runs a command of {@code tipfleet} on this fleet's folder. */
+    Launcher.Result run(String name, Object... arguments) throws IOException, InterruptedException {
+        List<Object> words = new ArrayList<>(List.of(name, "--dir", directory));
         words.addAll(List.of(arguments));
         return Launcher.run(words.toArray());
     }

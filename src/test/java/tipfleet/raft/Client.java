@@ -16,6 +16,7 @@ final class Client implements LogListener {
     private final Queue<Long> proposed = new ArrayDeque<>();
     private final NavigableMap<Long, Integer> appliedAnywhereAtRound = new TreeMap<>();
     Reach reach = new Reach(10, true);
+    int doubt;
     private int applied;
     private int leadingTerm;
     private long round;
@@ -69,7 +70,8 @@ final class Client implements LogListener {
     }
 
     @Override
-    public void elected(int term) {
+    public void elected(int term, int reported) {
+        doubt = reported;
         leadingTerm = term;
         whenThreadGetsThere.accept(() -> history.require(history.termsLed.add(term), "a term had two leaders"));
     }

@@ -1,6 +1,7 @@
 package tipfleet.raft;
 
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 
 final class MemoryLogFile implements LogFile {
     byte[] content = new byte[0];
@@ -23,7 +24,12 @@ final class MemoryLogFile implements LogFile {
     }
 
     @Override
-    public void replace(byte[] newContent) {
-        content = newContent;
+    public void replace(Function<String, byte[]> newContent) {
+        content = newContent.apply("seal");
+    }
+
+    @Override
+    public boolean isOriginal(String seal) {
+        return true;
     }
 }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.raft.MemberStatus.Role;
 
@@ -71,6 +72,8 @@ class RecoveryTest {
         wiped.getFirst().member().writeOff(wiped.getLast().name());
         cluster.awaitProgress(2000);
         cluster.await("the other follows", 1000, wiped.getLast()::votes);
+        cluster.awaitProgress(2000);
+        assertThat(cluster.leader().client().doubt).isPositive();
     }
 
     @Test
@@ -85,6 +88,7 @@ class RecoveryTest {
 
         restarted.member().writeOff(gone.name());
         cluster.awaitProgress(2000);
+        assertThat(cluster.leader().client().doubt).isZero();
     }
 
     @ParameterizedTest
@@ -137,6 +141,35 @@ class RecoveryTest {
 
         cluster.drop = (from, to, message) -> false;
         cluster.awaitProgress(2000);
+    }
+
+    /** The others run on, and one of them may be elected. Their stops and starts must not lose the doubt either. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, false", "1, 1, true", "3, 1, false", "3, 2, true", "3, 3, true", "5, 2, false", "5, 3, true"})
+    void everyLaterLeaderIsToldIfAndOnlyIfMostLogsWereCopies(int size, int copies, boolean doubted) {
+        for (int seed = 0; seed < 10; seed++) {
+            SimulatedCluster cluster = SimulatedCluster.started(size, seed);
+            int termBefore = cluster.leader().member().status().term();
+            List<SimulatedMachine> restored = cluster.machines.subList(0, copies);
+            restored.forEach(SimulatedMachine::crash);
+            for (SimulatedMachine machine : restored) {
+                machine.diskIsCopy = true;
+                machine.start();
+                cluster.run(cluster.random.nextInt(300));
+            }
+            cluster.run(500);
+            cluster.awaitProgress(3000);
+            assertThat(cluster.leader().client().doubt > termBefore)
+                    .as("seed %d", seed)
+                    .isEqualTo(doubted);
+
+            cluster.machines.forEach(SimulatedMachine::crash);
+            cluster.machines.forEach(SimulatedMachine::start);
+            cluster.awaitProgress(3000);
+            assertThat(cluster.leader().client().doubt > termBefore)
+                    .as("seed %d", seed)
+                    .isEqualTo(doubted);
+        }
     }
 
     /** Commits on the leader and one follower only; then the leader dies, and the follower's disk forgets. */

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.Function;
 
 /**
  * One seat's machine: a disk that outlives crashes, and a process with two threads.
@@ -16,6 +17,7 @@ import java.util.Random;
 final class SimulatedMachine {
     final Group group;
     byte[] disk = new byte[0];
+    boolean diskIsCopy;
     boolean diskFull;
     long syncNanos = SimulatedCluster.millis(1);
 
@@ -122,9 +124,18 @@ final class SimulatedMachine {
         }
 
         @Override
-        public void replace(byte[] content) throws IOException {
+        public void replace(Function<String, byte[]> content) throws IOException {
             requireRoom();
-            sync(() -> disk = content);
+            byte[] bytes = content.apply("seal");
+            sync(() -> {
+                disk = bytes;
+                diskIsCopy = false;
+            });
+        }
+
+        @Override
+        public boolean isOriginal(String seal) {
+            return !diskIsCopy;
         }
 
         private void requireRoom() throws IOException {

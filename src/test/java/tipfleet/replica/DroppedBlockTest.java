@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.blockfile.RandomBlocks;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
 import tipfleet.chain.GrowingChain;
 import tipfleet.ledger.Block;
 import tipfleet.net.ApiClient;
@@ -101,8 +102,8 @@ class DroppedBlockTest {
         open.add(() -> Transport.stop(loops));
         Relay relay =
                 open.add(Relay.start(network, 0, loops.next(), new FetcherTest.NoFiles(), new PrometheusRegistry()));
-        Importer importer = open.add(
-                new Importer(store, relay, network, new Stalls(null), ImportPlan.Limits.DEFAULT, progress::set));
+        Importer importer = open.add(new Importer(
+                store, Chain.EMPTY, relay, network, new Stalls(null), ImportPlan.Limits.DEFAULT, progress::set));
         importer.start();
         return importer;
     }

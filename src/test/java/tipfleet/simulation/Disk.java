@@ -23,7 +23,7 @@ final class Disk {
     Chain newestHeard = Chain.EMPTY;
 
     Stock stock(List<Settled> unapplied) {
-        return new Stock(applied, unapplied, Set.copyOf(files), List.copyOf(owed));
+        return new Stock(applied, unapplied, Set.copyOf(files), List.copyOf(owed), newestHeard);
     }
 
     void sync(BlockInfo block) {

@@ -61,8 +61,8 @@ final class Importer {
         if (!fetching && !plan.fetch().isEmpty()) {
             fetch(plan.fetch());
         }
-        if (!merging && !mergesStopped && !unapplied.isEmpty()) {
-            merge(unapplied.getFirst());
+        if (!merging && !mergesStopped && !plan.applicable().isEmpty()) {
+            merge(plan.applicable().getFirst());
         }
     }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.chain.BlockInfo;
 import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.leader.FleetStatus.Unheard;
 import tipfleet.protocol.log.Command;
 
 /** The coordinator's log loses commits. The checkers fail any answer from a tip that the fleet had left. */
@@ -55,18 +56,19 @@ class OldDisksTest {
     @Test
     void aRegistrationThatWasLostIsNotMistakenForTheNext() {
         start(3, ReadMode.LEASE, 1);
-        List<Runnable> cures =
-                world.replicas.stream().map(replica -> replica.importer.stall()).toList();
+        Runnable cure = world.replicas.getFirst().importer.stall();
+        List<Runnable> restarts = kill(1, 3);
         world.publish(1);
         Runnable reconnect = faults.cutOff(world.replicas.getFirst());
         restoreCoordinators();
+        restarts.forEach(Runnable::run);
         world.scheduler.runFor(5 * SECOND);
 
         world.ledger.fork(1, 1);
         world.scheduler.runFor(SECOND);
         reconnect.run();
         world.scheduler.runFor(SECOND);
-        cures.forEach(Runnable::run);
+        cure.run();
 
         world.awaitCalm(5 * SECOND);
         world.check();
@@ -91,8 +93,7 @@ class OldDisksTest {
         List<Disk> oldDisks =
                 List.of(world.disks.get(0).copy(), world.disks.get(1).copy());
         BlockInfo last = world.publish(5).getLast();
-        List<Runnable> restarts =
-                List.copyOf(world.replicas).stream().map(faults::kill).toList();
+        List<Runnable> restarts = kill(0, 5);
         world.disks.set(0, oldDisks.get(0));
         world.disks.set(1, oldDisks.get(1));
         restoreCoordinators();
@@ -102,12 +103,128 @@ class OldDisksTest {
         world.raft.elect();
         world.scheduler.runFor(30 * SECOND);
         assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
-        assertThat(world.status().leading().unheard()).isEqualTo(1);
+        assertThat(world.status().leading().unheard().count()).isEqualTo(1);
 
         restarts.forEach(Runnable::run);
-        world.awaitCalm(10 * SECOND);
+        assertResumesAt(last);
+    }
+
+    @Test
+    void aCopiedLogWaitsForTheTwoThatCarriedOnAloneThroughEveryRestart() {
+        start(5, ReadMode.LEASE, 1);
+        List<Runnable> away = kill(0, 3);
+        BlockInfo last = world.publish(3).getLast();
+        List<Runnable> lastHolders = kill(3, 5);
+        restoreCoordinators(true);
+        away.forEach(Runnable::run);
+        assertWaitsFor(2, "replica-3", "replica-4");
+
+        List.copyOf(world.raft.nodes).stream().map(faults::kill).toList().forEach(Runnable::run);
+        assertWaitsFor(2, "replica-3", "replica-4");
+
+        lastHolders.forEach(Runnable::run);
+        assertResumesAt(last);
+    }
+
+    @Test
+    void replicasThatJoinedAfterTheBackupAreWaitedForUntilTheyAreDrained() {
+        world = new World(Setup.of(5, ReadMode.LEASE), new Scheduler(1, false));
+        faults = new Faults(world);
+        List<Runnable> joins = kill(2, 5);
+        world.publish(3);
+        backup = world.raft.log.size();
+        Disk old = world.disks.getFirst().copy();
+        joins.forEach(Runnable::run);
+        BlockInfo last = world.publish(3).getLast();
+        List<Runnable> restarts = kill(0, 5);
+        world.disks.set(0, old);
+        restoreCoordinators(true);
+
+        restarts.get(0).run();
+        assertWaitsFor(1, "replica-1");
+        restarts.get(1).run();
+        assertWaitsFor(3);
+        restarts.get(2).run();
+        faults.drain(world.replicas.get(3));
+        assertWaitsFor(1);
+
+        faults.drain(world.replicas.get(4));
+        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 5 * SECOND))
+                .isTrue();
         assertThat(world.raft.chain().tip().block()).isEqualTo(last);
         world.check();
+    }
+
+    /** The disks show nothing, as after a volume's snapshot. The one replica that shows it then dies. */
+    @Test
+    void oneReplicaThatKnowsALittleBetterMakesEveryLeaderWaitForAll() {
+        start(5, ReadMode.LEASE, 1);
+        List<Runnable> ignorant = kill(0, 2);
+        world.publish(2);
+        Runnable witness = faults.kill(world.replicas.get(2));
+        BlockInfo last = world.publish(2).getLast();
+        List<Runnable> lastHolders = kill(3, 5);
+        restoreCoordinators();
+        witness.run();
+        world.scheduler.runFor(5 * SECOND);
+
+        faults.kill(world.replicas.get(2));
+        world.raft.elect();
+        ignorant.forEach(Runnable::run);
+        witness.run();
+        assertWaitsFor(2, "replica-3", "replica-4");
+
+        lastHolders.forEach(Runnable::run);
+        assertResumesAt(last);
+    }
+
+    @Test
+    void aTipThatNoReplicaHadTimeToStoreComesBackWithoutTheLedger() {
+        start(3, ReadMode.LEASE, 1);
+        world.chainWriteTime = () -> SECOND / 2;
+        BlockInfo last = world.ledger.extend();
+        world.scheduler.runUntil(world::tipIsHead, 5 * SECOND);
+        world.scheduler.runFor(SECOND / 4);
+        List<Runnable> restarts = kill(0, 3);
+        assertThat(world.promises.firstServed(last)).isLessThan(world.scheduler.now());
+        assertThat(world.disks).allMatch(disk -> !disk.newestHeard.tip().block().equals(last));
+
+        faults.loseFeed();
+        restoreCoordinators(true);
+        restarts.forEach(Runnable::run);
+
+        assertResumesAt(last);
+    }
+
+    @Test
+    void anEmptyDiskIsNoWitness() {
+        start(5, ReadMode.LEASE, 1);
+        BlockInfo last = world.publish(3).getLast();
+        List<Runnable> restarts = kill(0, 5);
+        List.of(0, 1, 2).forEach(index -> world.disks.set(index, new Disk()));
+        restoreCoordinators();
+        restarts.subList(0, 3).forEach(Runnable::run);
+
+        world.scheduler.runFor(15 * SECOND);
+        assertThat(world.status().leading().unheard())
+                .isEqualTo(new Unheard(2, false, List.of("replica-3", "replica-4")));
+
+        restarts.forEach(Runnable::run);
+        assertResumesAt(last);
+    }
+
+    @Test
+    void onceAllHaveBeenHeardAnOutageWaitsOnlyForMostAgain() {
+        start(5, ReadMode.LEASE, 1);
+        restoreCoordinators(true);
+        world.awaitCalm(10 * SECOND);
+
+        List<Runnable> restarts = kill(0, 5);
+        List.copyOf(world.raft.nodes).stream().map(faults::kill).toList().forEach(Runnable::run);
+        restarts.subList(0, 3).forEach(Runnable::run);
+
+        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 5 * SECOND))
+                .isTrue();
     }
 
     @Test
@@ -127,10 +244,32 @@ class OldDisksTest {
         backup = world.raft.log.size();
     }
 
+    /** Kills a range of the replicas, and returns their restarts. */
+    private List<Runnable> kill(int from, int to) {
+        return world.replicas.subList(from, to).stream().map(faults::kill).toList();
+    }
+
+    private void assertWaitsFor(int count, String... names) {
+        world.scheduler.runFor(15 * SECOND);
+        world.check();
+        assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
+        assertThat(world.status().leading().unheard()).isEqualTo(new Unheard(count, true, List.of(names)));
+    }
+
+    private void assertResumesAt(BlockInfo last) {
+        world.awaitCalm(10 * SECOND);
+        world.check();
+        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
+    }
+
     private void restoreCoordinators() {
+        restoreCoordinators(false);
+    }
+
+    private void restoreCoordinators(boolean noticed) {
         List<Runnable> restarts =
                 List.copyOf(world.raft.nodes).stream().map(faults::kill).toList();
-        world.raft.forgetAfter(backup);
+        world.raft.forgetAfter(backup, noticed);
         world.ledger.forgetLeader();
         world.scheduler.runFor(3 * SECOND / 2);
         restarts.forEach(Runnable::run);

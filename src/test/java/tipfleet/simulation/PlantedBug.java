@@ -61,8 +61,9 @@ enum PlantedBug {
     STEP_BACK_TO_THE_COMMON_ANCESTOR(
             new Edit(
                     "chain.Chain",
-                    "entry.order() > tipOrder",
-                    "entry.order() > tipOrder || !headBranch().containsAll(tipBranch())"),
+                    "headBranch().stream().filter(entry -> entry.order() > tipOrder)",
+                    "headBranch().stream().filter(entry -> entry.order() > tipOrder || !headBranch().containsAll(tipBranch()))"),
+            new Edit("chain.Chain", "next.order() <= tipOrder() ||", ""),
             leader(
                     "Leader",
                     "tip == null || next.height()",
@@ -81,6 +82,14 @@ enum PlantedBug {
     DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN(replica("ImportPlan", "chain.version() == 0 ||", "")),
     DISCARDING_ABANDONED_TIPS(
             replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()")),
+    COPIED_LOG_TRUSTED(
+            RestoreTrial.class,
+            List.of(new Edit("protocol.log.ReplicatedState", "inDoubt |= begin.doubt() > doubtEndedIn;", ""))),
+    ROLL_CALL_SKIPS_THOSE_WHO_JOINED_SINCE(
+            RestoreTrial.class, List.of(leader("RollCall", "log.chain().replicas()", "0"))),
+    LAST_TIP_NOT_PRESUMED(
+            RestoreTrial.class, List.of(leader("RollCall", "heldBy.values().forEach(held::addAll);", ""))),
+    HOLDING_BEFORE_THE_CHAIN_IS_STORED(RestoreTrial.class, List.of(replica("ImportPlan", "findable && ", ""))),
     REFUSING_EVERYTHING(replica(
             "ReplicaSession",
             "holdsTip() ? null : Refusal.CATCHING_UP",
@@ -119,7 +128,10 @@ enum PlantedBug {
                     NEW_LEADER_RESTARTS_THE_LONG_GRACE,
                     FORK_RESTARTS_THE_WAIT_FOR_A_LOWER_BRANCH,
                     REFUSING_EVERYTHING -> "P4";
-            case HOLDING_BEFORE_FSYNC, DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN, DISCARDING_ABANDONED_TIPS -> "P5";
+            case HOLDING_BEFORE_FSYNC,
+                    HOLDING_BEFORE_THE_CHAIN_IS_STORED,
+                    DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN,
+                    DISCARDING_ABANDONED_TIPS -> "P5";
             default -> "P2";
         };
     }

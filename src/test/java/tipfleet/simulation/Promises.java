@@ -42,6 +42,7 @@ final class Promises {
     private final Map<BlockInfo, Set<Copy>> copies = new HashMap<>();
     private final Map<BlockInfo, Long> halfHeldAt = new HashMap<>();
     private final Map<String, Long> cutOffAt = new HashMap<>();
+    private Tip lastBeforeLoss;
 
     Promises(World world) {
         this.world = world;
@@ -56,7 +57,13 @@ final class Promises {
             neverStepsBack(tip);
             hasEnoughCopies(tip);
         }
-        require(use.tip.equals(tip), "P1 one block an epoch", "%s has %s, and another had %s", replica, tip, use.tip);
+        require(
+                use.tip.equals(tip) || resumes(use.tip, tip),
+                "P1 one block an epoch",
+                "%s has %s, and another had %s",
+                replica,
+                tip,
+                use.tip);
         if (lastStart > use.lastStart) {
             use.lastStart = lastStart;
             for (Use newer : uses.tailMap(tip.epoch(), false).values()) {
@@ -93,6 +100,11 @@ final class Promises {
 
     void decidedInTime(String replica, boolean decided) {
         require(decided, "P3 prompt refusal", "a query hangs on %s", replica);
+    }
+
+    /** Nothing may be left to say with which epoch and final height the last tip was served. Only its block must stay. */
+    void logWasLost() {
+        lastBeforeLoss = uses.lastEntry().getValue().tip;
     }
 
     /** Returns what to run when the replica can be reached again. */
@@ -164,10 +176,16 @@ final class Promises {
         for (Use use : uses.values()) {
             Tip older = use.tip.epoch() < tip.epoch() ? use.tip : tip;
             Tip newer = use.tip.epoch() < tip.epoch() ? tip : use.tip;
-            if (older.epoch() != newer.epoch() && world.ledger.descends(older.block(), newer.block())) {
+            if (older.epoch() != newer.epoch()
+                    && !resumes(older, newer)
+                    && world.ledger.descends(older.block(), newer.block())) {
                 throw new Violation("P2 no step back", "the tip went from " + older + " to " + newer);
             }
         }
+    }
+
+    private boolean resumes(Tip older, Tip newer) {
+        return older.equals(lastBeforeLoss) && older.block().equals(newer.block());
     }
 
     private void hasEnoughCopies(Tip tip) {

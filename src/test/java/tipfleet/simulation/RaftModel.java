@@ -27,6 +27,7 @@ final class RaftModel {
     ReplicatedState.Snapshot snapshot = ReplicatedState.Snapshot.EMPTY;
     int snapshotIndex;
     boolean hostile;
+    long doubt;
 
     private final Scheduler scheduler;
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
@@ -74,15 +75,23 @@ final class RaftModel {
         }
     }
 
-    /** What Raft rules out and old disks do: the log ends earlier than it did. No node may be running. */
-    void forgetAfter(int entries) {
+    /**
+     * What Raft rules out and old disks do: the log ends earlier than it did. No node may be running.
+     *
+     * @param noticed whether the disks show that they are copies
+     */
+    void forgetAfter(int entries, boolean noticed) {
         log.subList(entries, log.size()).clear();
         uncommitted.clear();
         state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
         log.forEach(state::apply);
         snapshot = state.snapshot();
         snapshotIndex = entries;
-        term = state.term();
+        settledLog
+                .subList((int) state.chain().settledCount(), settledLog.size())
+                .clear();
+        term = state.term() + (noticed ? 1 : 0);
+        doubt = noticed ? term : 0;
     }
 
     /** Rounds go on, and nothing commits. Returns the cure. */

@@ -2,6 +2,7 @@ package tipfleet.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Endpoint;
 import tipfleet.chain.Peer;
@@ -31,6 +32,7 @@ final class ReplicaHost extends Host implements SessionEffects {
     private boolean benched;
     private int benchings;
     private Tip checkedTip;
+    private Chain toRemember;
 
     ReplicaHost(int index, Disk disk, World world) {
         super("replica-" + index, world.scheduler, world.setup.worstClocks());
@@ -109,10 +111,17 @@ final class ReplicaHost extends Host implements SessionEffects {
     }
 
     @Override
-    public void epochReached(Chain chain) {
-        after(
-                scheduler.millis(1, 500),
-                () -> disk.newestHeard = chain.epoch() > disk.newestHeard.epoch() ? chain : disk.newestHeard);
+    public void remember(Chain chain) {
+        boolean idle = toRemember == null;
+        toRemember = chain;
+        if (idle) {
+            writeChain(chain);
+        }
+    }
+
+    @Override
+    public boolean hasFile(BlockInfo block) {
+        return disk.files.contains(block);
     }
 
     @Override
@@ -128,6 +137,18 @@ final class ReplicaHost extends Host implements SessionEffects {
     @Override
     void tick() {
         session.tick(clock());
+    }
+
+    private void writeChain(Chain chain) {
+        after(world.chainWriteTime.getAsLong(), () -> {
+            disk.newestHeard = chain;
+            importer.plan();
+            if (chain.equals(toRemember)) {
+                toRemember = null;
+            } else {
+                writeChain(toRemember);
+            }
+        });
     }
 
     private void awaitQuery() {

@@ -69,6 +69,14 @@ public final class Simulate {
                 failures.size(), count, longest.get() / Timing.MILLISECOND);
     }
 
+    @Command(description = "Restores the coordinator from a backup, and starts the replicas in any order.")
+    int restores(@Parameters(paramLabel = "COUNT", defaultValue = "2000") long count) {
+        List<String> failures = RestoreTrial.failures(count);
+        failures.stream().limit(20).forEach(System.out::println);
+        System.out.printf("%d of %d seeds broke a promise.%n", failures.size(), count);
+        return failures.isEmpty() ? 0 : 1;
+    }
+
     @Command(description = "Prints every message, fault and commit of one seed.")
     void replay(@Parameters(paramLabel = "SEED") long seed) {
         Scenario.run(seed, true);

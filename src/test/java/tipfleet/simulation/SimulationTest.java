@@ -35,6 +35,11 @@ class SimulationTest {
     }
 
     @Test
+    void noRestoreFromABackupMovesTheTipBack() {
+        assertThat(RestoreTrial.failures(1_000)).isEmpty();
+    }
+
+    @Test
     void seedReplaysExactly() {
         assertThat(logOfSeed(7)).hasSizeGreaterThan(20).isEqualTo(logOfSeed(7)).isNotEqualTo(logOfSeed(8));
     }

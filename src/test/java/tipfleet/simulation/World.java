@@ -2,6 +2,7 @@ package tipfleet.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
@@ -34,6 +35,7 @@ final class World {
     final List<Disk> twinDisks = new ArrayList<>();
 
     ImportTime importTime;
+    LongSupplier chainWriteTime;
     int feedOutages;
 
     private final List<ReplicaHost> everyIncarnation = new ArrayList<>();
@@ -45,6 +47,7 @@ final class World {
         raft = new RaftModel(scheduler);
         ledger = new Ledger(this);
         importTime = (replica, block) -> scheduler.millis(5, 60);
+        chainWriteTime = () -> scheduler.millis(1, 30);
         for (int i = 0; i < setup.coordinators(); i++) {
             raft.nodes.add(newCoordinator(i));
         }

@@ -41,6 +41,7 @@ public final class Coordinator {
 
     /** Takes each committed command, in the log's order. */
     public void committed(Command command, long now) {
+        boolean wasInDoubt = log.state().inDoubt();
         Outcome outcome = log.apply(command, now);
         if (election == null) {
             return;
@@ -51,6 +52,9 @@ public final class Coordinator {
         } else if (leader != null) {
             leader.committed(command, outcome, now);
             feeds.committed(term, command, outcome, log.chain(), leader.tipStartsIn(now));
+            if (wasInDoubt && !log.state().inDoubt()) {
+                feeds.announce(term);
+            }
         } else if (log.state().term() == term) {
             leader = new Leader(term, election.at(), policy, log, effects);
             replicaLinks.announceToAll(leader.announcement(now));
@@ -64,11 +68,15 @@ public final class Coordinator {
         log.restore(snapshot, now);
     }
 
-    /** This node has won an election. It starts to act when its first entry has been applied. */
-    public void elected(long term, long now) {
+    /**
+     * This node has won an election. It starts to act when its first entry has been applied.
+     *
+     * @param doubt the log may have lost commits from before this term; or 0
+     */
+    public void elected(long term, long doubt, long now) {
         deposed();
         election = new Election(term, now);
-        effects.propose(term, new Command.BeginTerm(term));
+        effects.propose(term, new Command.BeginTerm(term, doubt));
     }
 
     /** This node no longer leads, or cannot tell what became of a proposal or a round. */
@@ -116,8 +124,9 @@ public final class Coordinator {
         feeds.closed(link);
     }
 
+    /** A chain that is in doubt would misjudge blocks, and one added to it would hide what the replicas bring. */
     public void fromFeed(Outbox<ToFeed> link, FromFeed message) {
-        if (leader != null) {
+        if (leader != null && !log.state().inDoubt()) {
             switch (message) {
                 case FromFeed.Subscribe subscribe ->
                     feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), Timing.MAX_HANDOVER_LEAD);

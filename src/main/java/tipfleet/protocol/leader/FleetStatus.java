@@ -42,9 +42,18 @@ public record FleetStatus(
      *
      * @param waitingNanos how long a newer block has been registered without the tip moving
      * @param slides how often a handover was put off for a missing acknowledgement
-     * @param unheard how many more replicas must be heard before the tip is known to be the last one served
      */
-    public record Leading(long term, Wait waitingFor, long waitingNanos, long benchings, long slides, int unheard) {}
+    public record Leading(
+            long term, Wait waitingFor, long waitingNanos, long benchings, long slides, Unheard unheard) {}
+
+    /**
+     * Who must be heard before the tip is known to be the last one served.
+     *
+     * @param count how many more replicas
+     * @param inDoubt whether the log may have lost commits, so that it is all of them
+     * @param absent those that it can name
+     */
+    public record Unheard(int count, boolean inDoubt, List<String> absent) {}
 
     /** Why the tip is not moving at this moment. Each is normal for a moment, and an alarm if it lasts. */
     public enum Wait {

@@ -89,7 +89,8 @@ final class Leader {
     }
 
     ToReplica.Announce announcement(long now) {
-        return new ToReplica.Announce(term, now, log.chain().epoch());
+        return new ToReplica.Announce(
+                term, now, log.chain().epoch(), log.chain().headOrder());
     }
 
     void roundConfirmed(long round, long now) {
@@ -112,7 +113,7 @@ final class Leader {
                 rosterLog.committed().stream().filter(Member::isLoggedAsServing).forEach(m -> grants.push(m, now));
             case Command.AdoptChain adoption
             when adoption.term() == term -> {
-                rollCall.committed(adoption);
+                rollCall.adoptionCommitted();
                 if (outcome instanceof Outcome.ChainReplaced) {
                     grants.startOver();
                     fleet.forked();
@@ -134,6 +135,7 @@ final class Leader {
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         rosterLog.advance(now);
+        rollCall.advance();
         boolean trustsLog = rollCall.trustsLog();
         if (trustsLog) {
             grants.advance(now);
@@ -189,7 +191,7 @@ final class Leader {
     FleetStatus.Leading report(long now) {
         long waiting = successors.isEmpty() ? 0 : now - log.behindSince();
         return new FleetStatus.Leading(
-                term, waitingFor(nextTip(), now), waiting, fleet.benchings(), handover.slides(), rollCall.missing());
+                term, waitingFor(nextTip(), now), waiting, fleet.benchings(), handover.slides(), rollCall.unheard());
     }
 
     private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {

@@ -1,67 +1,127 @@
 package tipfleet.protocol.leader;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import tipfleet.chain.Chain;
+import tipfleet.chain.LostHistory;
+import tipfleet.ledger.Hash;
+import tipfleet.protocol.leader.FleetStatus.Unheard;
 import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.RosterEntry;
 import tipfleet.protocol.message.ToCoordinator.Memory;
 
 /**
- * Keeps a new leader from granting a tip that the fleet has already left. Its log can lack commits if a quorum of disks
- * has gone back in time, and nothing in a log shows that. But replicas remember the newest chain that they have heard.
+ * Keeps a leader from granting a tip that the fleet has already left. Its log can lack commits if a quorum of disks has
+ * gone back in time. But replicas remember the newest chain that they have heard, and one that has gone further than the
+ * log is adopted, whenever it comes.
  *
- * <p>Disks go back only across a restart, which outlasts a lease. So one replica that was in contact until just now
- * vouches for the log, and an ordinary failover waits for nobody. Otherwise most of the fleet that the log knows must
- * be heard, however long that takes; only an operator can go on without them, by draining them. One of those has heard of
- * the last tip, unless the fleet changed by half after the log's time. A newer chain that any replica brings, then or
- * later, is adopted.
+ * <p>That, or Raft's word that most logs are copies, puts the log <em>in doubt</em>. Then every replica must be heard,
+ * since any two may have carried the tip on alone: those of the roster, gone or not, and as many more as the adopted
+ * chain counts.
+ *
+ * <p>Without such a sign, waiting for all would turn each dead replica into an outage. Disks go back only across a
+ * restart, which outlasts a lease, so one replica that was in contact until just now vouches for the log, and an ordinary
+ * failover waits for nobody. Otherwise most of the fleet must be heard, not counting those on empty disks, or all
+ * of it.
+ *
+ * <p>No wait has a time limit. Only an operator can go on without a replica, by draining it.
  */
 final class RollCall {
     private final long term;
+    private final Policy policy;
     private final Replay log;
     private final Effects effects;
-    private final int needed;
+    private final int fleet;
+    private final int most;
+
+    /** Heard or drained in this term. */
     private final Set<String> accountedFor = new HashSet<>();
+
+    /** Those of them that could have forgotten any tip. */
+    private final Set<String> blank = new HashSet<>();
+
+    /** The roster, and all that are accounted for. */
+    private final Set<String> known = new HashSet<>();
+
+    /** Of the roster, and neither heard nor drained. */
+    private final Set<String> absent = new TreeSet<>();
+
+    private final Map<String, List<Hash>> heldBy = new HashMap<>();
     private boolean vouchedFor;
-    private long adoptingEpoch;
+    private int adoptionsInFlight;
+    private Chain lastProposed = Chain.EMPTY;
 
     RollCall(long term, Policy policy, Replay log, Effects effects) {
         this.term = term;
+        this.policy = policy;
         this.log = log;
         this.effects = effects;
-        int fleet = log.state().fleetSize();
+        fleet = log.state().fleetSize();
         int holdersOfAnyTip = Math.max(Math.ceilDiv(fleet, 2), policy.minCopies());
-        needed = fleet - holdersOfAnyTip + 1;
+        most = fleet - holdersOfAnyTip + 1;
+        log.state().roster().stream().map(RosterEntry::id).forEach(known::add);
+        known.stream().filter(replica -> !log.state().isDrained(replica)).forEach(absent::add);
     }
 
     void heard(String replica, Memory memory) {
         Chain newer = memory.newerChain();
-        if (newer != null && newer.epoch() > adoptingEpoch && newer.supersedes(log.chain())) {
-            adoptingEpoch = newer.epoch();
-            effects.propose(term, new Command.AdoptChain(term, replica, newer));
+        if (newer != null && LostHistory.supersedes(newer, adoptionsInFlight > 0 ? lastProposed : log.chain())) {
+            adopt(newer, true);
         }
         vouchedFor |= memory.inContact();
+        if (memory.blank() && log.chain().version() > 0 && !accountedFor.contains(replica)) {
+            blank.add(replica);
+        }
+        heldBy.put(replica, memory.held());
         accountFor(replica);
     }
 
     /** The replica has been heard, or the operator has given up on it. */
     void accountFor(String replica) {
-        if (missing() > 0) {
-            accountedFor.add(replica);
+        accountedFor.add(replica);
+        known.add(replica);
+        absent.remove(replica);
+    }
+
+    /** Ends a doubt, if nobody is left to hear. */
+    void advance() {
+        if (log.state().inDoubt() && adoptionsInFlight == 0 && missing() == 0) {
+            Set<Hash> held = new HashSet<>();
+            heldBy.values().forEach(held::addAll);
+            vouchedFor = true;
+            adopt(LostHistory.presumeServed(log.chain(), held, policy.forkWindow()), false);
         }
     }
 
-    void committed(Command.AdoptChain adoption) {
-        adoptingEpoch = adoption.chain().epoch() == adoptingEpoch ? 0 : adoptingEpoch;
-    }
-
-    /** How many more replicas must be accounted for. */
-    int missing() {
-        return vouchedFor ? 0 : Math.max(0, needed - accountedFor.size());
+    void adoptionCommitted() {
+        adoptionsInFlight--;
     }
 
     /** Whether the log's tip may be granted and moved. */
     boolean trustsLog() {
-        return missing() == 0 && adoptingEpoch == 0;
+        return !log.state().inDoubt() && adoptionsInFlight == 0 && missing() == 0;
+    }
+
+    Unheard unheard() {
+        return new Unheard(missing(), log.state().inDoubt(), missing() == 0 ? List.of() : List.copyOf(absent));
+    }
+
+    /** How many more replicas must be accounted for. */
+    private int missing() {
+        if (log.state().inDoubt()) {
+            return absent.size() + Math.max(0, log.chain().replicas() - known.size());
+        }
+        int needed = Math.min(fleet, most + blank.size());
+        return vouchedFor ? 0 : Math.clamp(needed - accountedFor.size(), 0, absent.size());
+    }
+
+    private void adopt(Chain chain, boolean provisional) {
+        adoptionsInFlight++;
+        lastProposed = chain;
+        effects.propose(term, new Command.AdoptChain(term, chain, provisional));
     }
 }

@@ -12,8 +12,12 @@ import tipfleet.chain.ChainEvent;
  * begun.
  */
 public sealed interface Command {
-    /** A leader's first entry. It acts only when this has been applied, and with it everything earlier. */
-    record BeginTerm(long term) implements Command {}
+    /**
+     * A leader's first entry. It acts only when this has been applied, and with it everything earlier.
+     *
+     * @param doubt by Raft's word, the log may have lost commits from before this term; or 0
+     */
+    record BeginTerm(long term, long doubt) implements Command {}
 
     record RegisterBlock(BlockInfo block, int maxAhead) implements Command {}
 
@@ -24,8 +28,13 @@ public sealed interface Command {
      */
     record MoveTip(long term, long lastFork, ChainEvent.TipMoved move, long startsInNanos) implements Command {}
 
-    /** Takes back, from a replica, the tips that this log has lost. It does nothing unless that chain supersedes ours. */
-    record AdoptChain(long term, String from, Chain chain) implements Command {}
+    /**
+     * Takes back from the replicas what this log has lost. The chain stays as it is unless that one supersedes it.
+     *
+     * @param provisional true for one replica's copy, which puts the log in doubt, since another may know still more;
+     *     false when all have been heard, which ends the doubt
+     */
+    record AdoptChain(long term, Chain chain, boolean provisional) implements Command {}
 
     /** A batch of joins, benchings and removals. */
     record ChangeRoster(long term, List<RosterChange> changes) implements Command {}
@@ -33,6 +42,6 @@ public sealed interface Command {
     /** A replica that stops serving may have a lease that runs for {@code leaseLeftNanos} after the proposal. */
     record RosterChange(RosterEntry entry, long leaseLeftNanos) {}
 
-    /** Keeps a replica from serving, also after it restarts, or lets it serve again. */
+    /** Keeps a replica from serving, also after it restarts, or lets it serve again. No roll call waits for it. */
     record Drain(String replica, boolean drained) implements Command {}
 }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.chain.ChainEvent;
+import tipfleet.chain.LostHistory;
 import tipfleet.chain.Verdict;
+import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 
 /** A function of the committed commands alone, so it is the same on every coordinator node. One thread owns it. */
@@ -26,12 +28,15 @@ public final class ReplicatedState {
     private long term;
     private Chain chain;
     private int fleetSize;
+    private boolean inDoubt;
+    private long doubtEndedIn;
     private @Nullable BlockInfo tooDeepFork;
 
     /**
      * The state as a value.
      *
      * @param roster the least recently changed first
+     * @param doubtEndedIn the last term in which every replica was heard
      * @param tooDeepFork the last block refused as too deep a fork, if none has been registered since
      */
     public record Snapshot(
@@ -40,13 +45,17 @@ public final class ReplicatedState {
             List<RosterEntry> roster,
             List<String> drained,
             int fleetSize,
+            boolean inDoubt,
+            long doubtEndedIn,
             @Nullable BlockInfo tooDeepFork) {
-        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), 0, null);
+        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), 0, false, 0, null);
     }
 
     public ReplicatedState(Snapshot snapshot) {
         term = snapshot.term();
         chain = snapshot.chain();
+        inDoubt = snapshot.inDoubt();
+        doubtEndedIn = snapshot.doubtEndedIn();
         tooDeepFork = snapshot.tooDeepFork();
         drained.addAll(snapshot.drained());
         snapshot.roster().forEach(this::put);
@@ -54,18 +63,26 @@ public final class ReplicatedState {
     }
 
     public Snapshot snapshot() {
-        return new Snapshot(term, chain, List.copyOf(roster.values()), List.copyOf(drained), fleetSize, tooDeepFork);
+        return new Snapshot(
+                term,
+                chain,
+                List.copyOf(roster.values()),
+                List.copyOf(drained),
+                fleetSize,
+                inDoubt,
+                doubtEndedIn,
+                tooDeepFork);
     }
 
     public Outcome apply(Command command) {
         return switch (command) {
-            case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> term = begin.term());
+            case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> begin(begin));
             case Command.RegisterBlock register -> register(register);
             case Command.MoveTip move -> isCurrent(move) ? advance(move.move()) : new Outcome.Ignored();
-            case Command.AdoptChain adoption -> adopt(adoption);
+            case Command.AdoptChain adoption -> adoption.term() == term ? adopt(adoption) : new Outcome.Ignored();
             case Command.ChangeRoster batch ->
                 applyIf(batch.term() == term, () -> batch.changes().forEach(change -> put(change.entry())));
-            case Command.Drain drain -> applyIf(roster.containsKey(drain.replica()), () -> drain(drain));
+            case Command.Drain drain -> applyIf(inDoubt || roster.containsKey(drain.replica()), () -> drain(drain));
         };
     }
 
@@ -87,6 +104,11 @@ public final class ReplicatedState {
         return fleetSize;
     }
 
+    /** Whether there is a sign that this log has lost commits, and not every replica has been heard since. */
+    public boolean inDoubt() {
+        return inDoubt;
+    }
+
     public @Nullable RosterEntry entry(String replica) {
         return roster.get(replica);
     }
@@ -97,6 +119,11 @@ public final class ReplicatedState {
 
     public @Nullable BlockInfo tooDeepFork() {
         return tooDeepFork;
+    }
+
+    private void begin(Command.BeginTerm begin) {
+        term = begin.term();
+        inDoubt |= begin.doubt() > doubtEndedIn;
     }
 
     private boolean isCurrent(Command.MoveTip move) {
@@ -110,7 +137,7 @@ public final class ReplicatedState {
         Verdict verdict = chain.judge(register.block(), register.maxAhead());
         if (verdict == Verdict.REGISTERED) {
             tooDeepFork = null;
-            return advance(new ChainEvent.BlockRegistered(register.block()));
+            return advance(new ChainEvent.BlockRegistered(register.block(), roster.size()));
         }
         if (verdict == Verdict.FORK_TOO_DEEP) {
             tooDeepFork = register.block();
@@ -119,9 +146,14 @@ public final class ReplicatedState {
     }
 
     private Outcome adopt(Command.AdoptChain adoption) {
-        if (adoption.term() != term || !adoption.chain().supersedes(chain)) {
-            return new Outcome.Ignored();
+        if (!adoption.provisional()) {
+            inDoubt = false;
+            doubtEndedIn = term;
         }
+        if (!LostHistory.supersedes(adoption.chain(), chain)) {
+            return adoption.provisional() ? new Outcome.Ignored() : new Outcome.Applied();
+        }
+        inDoubt = adoption.provisional();
         chain = adoption.chain().replacing(chain);
         return new Outcome.ChainReplaced();
     }
@@ -146,7 +178,11 @@ public final class ReplicatedState {
         fleetSize = Math.max(fleetSize, roster.size() - gone.size());
     }
 
+    /** A log that is in doubt may have lost the replica's joining. */
     private void drain(Command.Drain drain) {
+        if (!roster.containsKey(drain.replica())) {
+            put(new RosterEntry(drain.replica(), 0, ReadMode.LEASE, ReplicaState.GONE));
+        }
         if (drain.drained()) {
             drained.add(drain.replica());
         } else {

@@ -1,8 +1,10 @@
 package tipfleet.protocol.message;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Peer;
+import tipfleet.ledger.Hash;
 import tipfleet.protocol.ReadMode;
 
 /** From a replica to the coordinator node that it believes to lead. */
@@ -43,8 +45,14 @@ public sealed interface ToCoordinator {
      *
      * @param mark that of its copy of the chain
      * @param inContact whether it had a grant less than a lease ago
-     * @param newerChain the newest that it ever heard, if that has a later epoch than the leader announced
+     * @param blank whether it has heard no chain yet, as on an empty disk
+     * @param newerChain the newest that it ever heard, if that has gone further than the leader announced
+     * @param held the blocks that it has and that are newer than that chain's tip; any may have become the tip since
      */
     record Memory(
-            Chain.Mark mark, boolean inContact, @Nullable Chain newerChain) {}
+            Chain.Mark mark,
+            boolean inContact,
+            boolean blank,
+            @Nullable Chain newerChain,
+            List<Hash> held) {}
 }

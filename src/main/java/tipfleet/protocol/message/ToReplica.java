@@ -9,8 +9,8 @@ import tipfleet.protocol.ReplicaState;
 public sealed interface ToReplica {
     long term();
 
-    /** "I lead, and have this epoch; introduce yourself." Also the answer to a renewal that proves no recent hearing. */
-    record Announce(long term, long stamp, long epoch) implements ToReplica {}
+    /** "I lead, with this epoch and head; introduce yourself." Also the answer to a renewal that proves no recent hearing. */
+    record Announce(long term, long stamp, long epoch, long headOrder) implements ToReplica {}
 
     /**
      * "This epoch was the tip at a moment after your renewal was sent. It starts at {@code notBefore}, and stays the

@@ -22,7 +22,11 @@ import tipfleet.protocol.message.Holdings;
  * <p>One thread must make the plans, each from a chain at least as new as the last, and carry out a plan's discards
  * before it makes the next. Then no block is reported as held while it is being deleted.
  *
+ * <p>Only fetching runs ahead of the chain that the replica has stored. So a coordinator that has lost its log finds, in
+ * the stored chains, every block that can have been the tip and every entry that has been applied.
+ *
  * @param unapplied the settled entries to merge or archive, in order, from the first that the store lacks
+ * @param applicable the first of those, which may be applied now
  * @param logGap whether entries after those are missing, and must be read from a peer's settled log
  * @param fetch the files to get, most urgent first
  * @param discard the files to delete, before any fetch
@@ -31,6 +35,7 @@ import tipfleet.protocol.message.Holdings;
  */
 public record ImportPlan(
         List<Settled> unapplied,
+        List<Settled> applicable,
         boolean logGap,
         List<BlockInfo> fetch,
         List<BlockInfo> discard,
@@ -71,11 +76,12 @@ public record ImportPlan(
         List<BlockInfo> fetch = new ArrayList<>(wanted.blocks);
         fetch.removeAll(stock.files());
         fetch.addAll(stock.owed());
+        Set<BlockInfo> onceServed = stock.remembered().served();
         // Behind a gap, or before the chain has been heard, a file that looks like nobody's may have been served.
         List<BlockInfo> discard = logGap || chain.version() == 0 || stock.applied() > chain.settledCount()
                 ? List.of()
                 : stock.files().stream()
-                        .filter(file -> !wanted.blocks.contains(file))
+                        .filter(file -> !wanted.blocks.contains(file) && !onceServed.contains(file))
                         .sorted(Comparator.comparing(BlockInfo::hash))
                         .toList();
         Set<BlockInfo> kept = new HashSet<>(stock.files());
@@ -83,8 +89,11 @@ public record ImportPlan(
         boolean complete = stock.owed().isEmpty()
                 && unapplied.stream().allMatch(entry -> kept.contains(entry.block()))
                 && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()));
-        Holdings holdings = caughtUp ? holdings(chain, kept, complete, stock.applied()) : null;
-        return new ImportPlan(unapplied, logGap, fetch, discard, holdings, size(kept));
+        Holdings holdings = caughtUp ? holdings(chain, stock, kept, complete) : null;
+        List<Settled> applicable = unapplied.stream()
+                .filter(entry -> entry.sequence() < stock.remembered().settledCount())
+                .toList();
+        return new ImportPlan(unapplied, applicable, logGap, fetch, discard, holdings, size(kept));
     }
 
     private static List<Settled> contiguous(long from, List<Settled> known, List<Settled> recent) {
@@ -143,7 +152,7 @@ public record ImportPlan(
         }
     }
 
-    private static Holdings holdings(Chain chain, Set<BlockInfo> files, boolean complete, long applied) {
+    private static Holdings holdings(Chain chain, Stock stock, Set<BlockInfo> files, boolean complete) {
         Set<Hash> held = new HashSet<>();
         if (chain.root() != null) {
             held.add(chain.root().hash());
@@ -151,7 +160,8 @@ public record ImportPlan(
         long tipOrder = chain.tipOrder();
         List<Long> orders = new ArrayList<>();
         for (Registered entry : chain.blocks()) {
-            if (held.contains(entry.block().parent()) && files.contains(entry.block())) {
+            boolean findable = entry.served() || stock.remembered().find(entry.hash()) != null;
+            if (findable && held.contains(entry.block().parent()) && files.contains(entry.block())) {
                 held.add(entry.hash());
                 if (entry.order() >= tipOrder) {
                     orders.add(entry.order());
@@ -162,7 +172,7 @@ public record ImportPlan(
         for (Registered entry : chain.headBranch()) {
             newest = held.contains(entry.hash()) ? entry.order() : newest;
         }
-        return new Holdings(chain.lastFork(), newest, orders, complete, applied);
+        return new Holdings(chain.lastFork(), newest, orders, complete, stock.applied());
     }
 
     private static long size(Collection<BlockInfo> blocks) {

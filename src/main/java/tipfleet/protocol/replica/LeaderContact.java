@@ -1,5 +1,6 @@
 package tipfleet.protocol.replica;
 
+import tipfleet.chain.Chain;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.message.ToCoordinator;
@@ -13,6 +14,7 @@ final class LeaderContact {
     private Outbox<ToCoordinator> link;
     private long heardStamp = Timing.LONG_AGO;
     private long announcedEpoch;
+    private long announcedHead;
     private long lastGrant;
     private boolean introduced;
 
@@ -27,6 +29,7 @@ final class LeaderContact {
         if (announce.stamp() >= heardStamp) {
             link = from;
             announcedEpoch = announce.epoch();
+            announcedHead = announce.headOrder();
         }
         introduced = false;
         heard(announce.stamp(), now);
@@ -67,8 +70,9 @@ final class LeaderContact {
         return heardStamp;
     }
 
-    long announcedEpoch() {
-        return announcedEpoch;
+    /** Whether the leader's chain, when it announced itself, had not come as far as this one. */
+    boolean isBehind(Chain chain) {
+        return chain.epoch() > announcedEpoch || (chain.epoch() == announcedEpoch && chain.headOrder() > announcedHead);
     }
 
     long lastGrant() {

@@ -1,12 +1,15 @@
 package tipfleet.protocol.replica;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Chain;
 import tipfleet.chain.ChainUpdate;
 import tipfleet.chain.Peer;
+import tipfleet.chain.Registered;
 import tipfleet.chain.Tip;
+import tipfleet.ledger.Hash;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
@@ -72,7 +75,7 @@ public final class ReplicaSession {
      * Starts out cut off, with no permit and no holdings.
      *
      * @param incarnation a random number
-     * @param newestHeard the last one given to {@link SessionEffects#epochReached}, or the empty chain. One with a lower
+     * @param newestHeard the last one given to {@link SessionEffects#remember}, or the empty chain. One with a lower
      *     epoch is neither served nor passed on, and its leader is offered this one
      */
     public ReplicaSession(Peer self, long incarnation, ReadMode readMode, Chain newestHeard, SessionEffects effects) {
@@ -203,12 +206,10 @@ public final class ReplicaSession {
         }
         chain = updated;
         tipOrder = chain.tipOrder();
-        if (chain.epoch() > newestHeard.epoch()) {
-            newestHeard = chain;
-            effects.epochReached(chain);
-        }
         // A plan made from a chain that went back would discard served blocks.
         if (!regressed()) {
+            newestHeard = chain;
+            effects.remember(chain);
             effects.chainChanged(chain);
         }
     }
@@ -236,8 +237,16 @@ public final class ReplicaSession {
     }
 
     private ToCoordinator.Hello hello(LeaderContact to, long now) {
-        Chain newer = newestHeard.epoch() > to.announcedEpoch() ? newestHeard : null;
-        return new ToCoordinator.Hello(self, readMode, new ToCoordinator.Memory(chain.mark(), !isCutOff(now), newer));
+        Chain newer = to.isBehind(newestHeard) ? newestHeard : null;
+        List<Hash> held = newestHeard.newerThanTip().stream()
+                .map(Registered::hash)
+                .filter(hash -> newestHeard.branch(hash).stream()
+                        .allMatch(entry -> entry.served() || effects.hasFile(entry.block())))
+                .toList();
+        return new ToCoordinator.Hello(
+                self,
+                readMode,
+                new ToCoordinator.Memory(chain.mark(), !isCutOff(now), newestHeard.version() == 0, newer, held));
     }
 
     private @Nullable Refusal refusal(long now) {

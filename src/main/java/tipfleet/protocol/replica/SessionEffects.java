@@ -1,6 +1,7 @@
 package tipfleet.protocol.replica;
 
 import org.jspecify.annotations.Nullable;
+import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Sources;
 import tipfleet.protocol.ReplicaState;
@@ -25,8 +26,11 @@ public interface SessionEffects {
      */
     void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal);
 
-    /** This chain has a later epoch than any before. Store it in the background, and give it to the next incarnation. */
-    void epochReached(Chain chain);
+    /** Store this in the background. Once it is durable, give it to {@link Stock}; and give it to the next incarnation. */
+    void remember(Chain chain);
+
+    /** Whether the store has this unsettled block. It must know from its start. */
+    boolean hasFile(BlockInfo block);
 
     /** The leader has taken the lease back, after {@link ReplicaSession#leave}. */
     void left();

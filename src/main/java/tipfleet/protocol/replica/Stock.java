@@ -3,6 +3,7 @@ package tipfleet.protocol.replica;
 import java.util.List;
 import java.util.Set;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
 import tipfleet.chain.Settled;
 
 /**
@@ -13,5 +14,7 @@ import tipfleet.chain.Settled;
  *     have been applied since, and repeats, do no harm
  * @param files the verified and fsynced block files that no applied entry accounts for
  * @param owed abandoned blocks whose entries were applied without their files, because no live peer had them
+ * @param remembered the chain that is on its disk
  */
-public record Stock(long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed) {}
+public record Stock(
+        long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed, Chain remembered) {}

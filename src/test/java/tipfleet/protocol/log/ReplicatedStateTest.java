@@ -20,16 +20,16 @@ class ReplicatedStateTest {
 
     @BeforeEach
     void beginTerm() {
-        state.apply(new Command.BeginTerm(1));
+        state.apply(new Command.BeginTerm(1, 0));
         register(first);
     }
 
     @Test
     void entriesOfADeposedLeaderDoNothing() {
         Command move = moveTip(first);
-        state.apply(new Command.BeginTerm(2));
+        state.apply(new Command.BeginTerm(2, 0));
 
-        assertThat(List.of(new Command.BeginTerm(1), move, roster(ReplicaState.SERVING, 0, 1)))
+        assertThat(List.of(new Command.BeginTerm(1, 0), move, roster(ReplicaState.SERVING, 0, 1)))
                 .allMatch(command -> state.apply(command) instanceof Outcome.Ignored);
     }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
+import tipfleet.chain.ChainEvent;
 import tipfleet.chain.GrowingChain;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
@@ -100,8 +101,8 @@ class ImportPlanTest {
         BlockInfo stored = log.getFirst().block();
 
         ImportPlan behind = plan(stored);
-        ImportPlan informed =
-                ImportPlan.of(chain.get(), new Stock(0, log.subList(0, 50), Set.of(stored), List.of()), LIMITS);
+        ImportPlan informed = ImportPlan.of(
+                chain.get(), new Stock(0, log.subList(0, 50), Set.of(stored), List.of(), chain.get()), LIMITS);
 
         assertThat(behind.logGap()).isTrue();
         assertThat(behind.discard()).isEmpty();
@@ -128,11 +129,39 @@ class ImportPlanTest {
                 .containsExactly(next);
     }
 
+    @Test
+    void onlyFetchingRunsAheadOfTheStoredChain() {
+        BlockInfo first = chain.serve(chain.add(null));
+        Chain stored = chain.get();
+        BlockInfo second = chain.add(first);
+        BlockInfo tip = chain.serve(chain.add(second));
+        BlockInfo next = chain.add(tip);
+        BlockInfo head = chain.add(next);
+
+        ImportPlan plan = ImportPlan.of(
+                chain.get(),
+                new Stock(0, List.of(), Set.of(first, second, tip, next), List.of(), stored),
+                ImportPlan.Limits.DEFAULT);
+
+        assertThat(plan.fetch()).containsExactly(head);
+        assertThat(plan.holdings().newest()).isEqualTo(chain.get().tipOrder());
+        assertThat(plan.unapplied()).hasSize(1);
+        assertThat(plan.applicable()).isEmpty();
+    }
+
+    @Test
+    void aBlockThatTheStoredChainServedIsNotDiscarded() {
+        BlockInfo served = chain.serve(chain.add(null));
+        Chain lostIt = Chain.EMPTY.apply(new ChainEvent.BlockRegistered(chain.block(10, served.parent()), 2));
+
+        assertThat(ImportPlan.of(lostIt, stock(0, served), LIMITS).discard()).isEmpty();
+    }
+
     private ImportPlan plan(BlockInfo... files) {
         return ImportPlan.of(chain.get(), stock(0, files), LIMITS);
     }
 
-    private static Stock stock(long applied, BlockInfo... files) {
-        return new Stock(applied, List.of(), Set.of(files), List.of());
+    private Stock stock(long applied, BlockInfo... files) {
+        return new Stock(applied, List.of(), Set.of(files), List.of(), chain.get());
     }
 }

@@ -7,6 +7,7 @@ import static tipfleet.protocol.Timing.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.chain.ChainUpdate;
 import tipfleet.chain.Endpoint;
@@ -151,7 +152,8 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     private void announce(long term) {
-        receive(new ToReplica.Announce(term, now + AHEAD, chain.get().epoch()));
+        receive(new ToReplica.Announce(
+                term, now + AHEAD, chain.get().epoch(), chain.get().headOrder()));
     }
 
     /** Answers a renewal that reached the leader in no time. */
@@ -196,8 +198,13 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     @Override
-    public void epochReached(Chain reached) {
-        storedEpoch = reached.epoch();
+    public void remember(Chain newest) {
+        storedEpoch = newest.epoch();
+    }
+
+    @Override
+    public boolean hasFile(BlockInfo block) {
+        return true;
     }
 
     @Override

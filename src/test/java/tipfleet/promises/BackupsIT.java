@@ -1,0 +1,166 @@
+package tipfleet.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.promises.HandLedger.Block;
+import tools.jackson.databind.JsonNode;
+
+/** P2 and P5 when every coordinator node comes back from a backup, and the replicas that start first know no better. */
+class BackupsIT {
+    private static final List<String> TWO = List.of("replica-0", "replica-1");
+    private static final List<String> THREE = List.of("replica-2", "replica-3", "replica-4");
+
+    private final HandLedger ledger = new HandLedger();
+    private final Map<String, Path> backups = new HashMap<>();
+    private UpFleet fleet;
+    private List<String> coordinators;
+    private Block first;
+
+    @BeforeEach
+    void start(@TempDir Path directory) throws IOException {
+        fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 5, "--ledger", "none");
+        coordinators = fleet.ids("coordinator");
+        first = ledger.first(0);
+        fleet.publishAndAwaitTip(first);
+        assertServe(fleet.ids("replica"), first);
+    }
+
+    @AfterEach
+    void stop() {
+        fleet.close();
+    }
+
+    @Test
+    void mostReplicasMissedTheLastTips() throws Exception {
+        backUp(coordinators);
+        THREE.forEach(fleet::kill);
+        Block abandoned = fleet.publishBranch(ledger, first, 2);
+        Block last = fleet.publishBranch(ledger, abandoned.parent(), 2);
+
+        restoreAndStart(THREE);
+
+        assertRefuseUntilHeard(THREE, TWO);
+        restart(TWO);
+        assertServe(fleet.ids("replica"), last);
+        assertThat(Http.JSON.readTree(fleet.export(abandoned.hash()).out())).isEqualTo(abandoned.json());
+        assertServe(fleet.ids("replica"), fleet.publishBranch(ledger, last, 1));
+    }
+
+    @Test
+    void mostReplicasWereAwayWhenTheBackupWasMade() throws Exception {
+        THREE.forEach(fleet::kill);
+        Block backedUp = fleet.publishBranch(ledger, first, 1);
+        backUp(coordinators);
+        backUp(List.of("replica-0"));
+        restart(THREE);
+        Block last = fleet.publishBranch(ledger, backedUp, 3);
+        assertServe(fleet.ids("replica"), last);
+
+        restoreAndStart(List.of("replica-0"));
+
+        assertRefuseUntilHeard(List.of("replica-0"), THREE);
+        restart(List.of("replica-1"));
+        restart(THREE);
+        assertServe(fleet.ids("replica"), last);
+    }
+
+    /** The operator's word that the others are gone for good was wrong, and the fleet goes another way meanwhile. */
+    @Test
+    void replicasThatKnewBetterButWereDrainedRefuseUntilTheFleetHasPassedThem() throws Exception {
+        backUp(coordinators);
+        THREE.forEach(fleet::kill);
+        Block lost = first;
+        for (int i = 0; i < 3; i++) {
+            lost = fleet.publishBranch(ledger, lost, 1);
+        }
+        assertServe(TWO, lost);
+        restoreAndStart(THREE);
+        assertRefuseUntilHeard(THREE, TWO);
+
+        drain(TWO, false);
+        Block rival = fleet.publishBranch(ledger, first, 1);
+        restart(TWO);
+
+        drain(TWO, true);
+        for (String replica : TWO) {
+            UpFleet.eventually(() -> tipOf(replica).at("/error/code"), "epoch_regressed"::equals);
+        }
+        for (int i = 0; i < 3; i++) {
+            rival = fleet.publishBranch(ledger, rival, 1);
+        }
+        assertServe(fleet.ids("replica"), rival);
+        assertThat(Http.JSON.readTree(fleet.export(lost.hash()).out())).isEqualTo(lost.json());
+    }
+
+    private void backUp(List<String> nodes) throws IOException, InterruptedException {
+        for (String node : nodes) {
+            fleet.pause(node);
+            backups.put(node, fleet.copyData(node));
+            fleet.resume(node);
+        }
+    }
+
+    /** Kills everything, puts the backups back, and starts all but the other replicas. */
+    private void restoreAndStart(List<String> replicas) throws IOException, InterruptedException {
+        fleet.ids().forEach(fleet::kill);
+        for (Map.Entry<String, Path> backup : backups.entrySet()) {
+            fleet.restoreData(backup.getKey(), backup.getValue());
+        }
+        restart(coordinators);
+        restart(List.of(fleet.feed()));
+        restart(replicas);
+    }
+
+    private void restart(List<String> nodes) throws IOException {
+        for (String node : nodes) {
+            fleet.restart(node);
+        }
+    }
+
+    private void drain(List<String> replicas, boolean undo) throws IOException, InterruptedException {
+        fleet.leader();
+        for (String replica : replicas) {
+            Launcher.Result result = fleet.run("drain", "--undo=" + undo, replica);
+            assertThat(result.status()).as(result.err()).isZero();
+        }
+    }
+
+    /** Once the leader has heard those that run, it must still be waiting for the others, by name. */
+    private void assertRefuseUntilHeard(List<String> running, List<String> absent) throws Exception {
+        JsonNode view = fleet.awaitView(
+                fleet.leader(),
+                seen -> seen.path("replicas")
+                                .valueStream()
+                                .filter(replica ->
+                                        !replica.path("state").asString().equals("gone"))
+                                .map(replica -> replica.path("id").asString())
+                                .toList()
+                                .equals(running)
+                        && running.stream().noneMatch(seen.path("alarms").toString()::contains));
+        for (String replica : running) {
+            Http answer = UpFleet.eventually(() -> tipOf(replica), _ -> true);
+            assertThat(answer.status()).as(answer.text()).isEqualTo(503);
+        }
+        assertThat(view.path("alarms").toString()).contains("replicas_unheard").contains(absent);
+    }
+
+    /** The first answer of each must be from this block. */
+    private void assertServe(List<String> replicas, Block tip) {
+        for (String replica : replicas) {
+            assertThat(fleet.query(replica, "/v1/tip").at("/block/hash")).isEqualTo(tip.hash());
+        }
+    }
+
+    private Http tipOf(String replica) throws IOException, InterruptedException {
+        return Http.get(fleet.url(replica).resolve("/v1/tip"));
+    }
+}

@@ -1,0 +1,95 @@
+package tipfleet.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.blockfile.RandomBlocks;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.chain.GrowingChain;
+import tipfleet.ledger.Block;
+import tipfleet.node.Resources;
+import tipfleet.store.Archive;
+import tipfleet.store.BlockStore;
+import tipfleet.store.Stores;
+
+class ChainFileTest {
+    private final Resources open = new Resources();
+    private final AtomicReference<Chain> durable = new AtomicReference<>();
+    private final GrowingChain chain = new GrowingChain(16);
+
+    @TempDir
+    Path data;
+
+    private BlockStore store;
+
+    @BeforeEach
+    void openStore() throws IOException {
+        store = open.add(Stores.open(data));
+    }
+
+    @AfterEach
+    void close() {
+        open.close();
+    }
+
+    @Test
+    void theFileOfTheFirstReleaseOpensWhole() throws IOException {
+        Chain stored = open(Path.of("src/test/resources/release-0.1.0/chain")).stored();
+
+        assertThat(stored.tip()).hasToString("Tip[epoch=376, block=361:0xe6f14bb4, finalHeight=345]");
+        assertThat(stored.tipBranch()).hasSize(16);
+        assertThat(stored.recentSettled()).hasSize(64);
+    }
+
+    @Test
+    void aFailedWriteIsTriedAgainWithoutAnotherChain() throws IOException {
+        Path file = data.resolve("missing/chain");
+        chain.add(null);
+        ChainFile chainFile = open(file);
+        chainFile.store(chain.get());
+        await().during(Duration.ofMillis(100)).until(() -> durable.get() == null);
+
+        Files.createDirectory(file.getParent());
+
+        awaitDurable(chain.get());
+        assertThat(open(file).stored()).isEqualTo(chain.get());
+    }
+
+    @Test
+    void aServedBlockThatTheNextChainLacksCanBeExportedAfterItIsDiscarded() throws IOException {
+        Block block = new RandomBlocks(1, 8, 100).block(10, Stores.ORIGIN, 5);
+        BlockInfo served = Stores.add(store, block);
+        chain.offer(served);
+        chain.serve(served);
+        GrowingChain anotherWay = new GrowingChain(16);
+        anotherWay.serve(anotherWay.add(null));
+        ChainFile chainFile = open(data.resolve("chain"));
+
+        for (Chain next : new Chain[] {chain.get(), anotherWay.get()}) {
+            chainFile.store(next);
+            awaitDurable(next);
+        }
+        store.discard(served.hash());
+
+        assertThat(store.has(served.hash())).isFalse();
+        assertThat(Archive.in(data).block(served.hash())).isEqualTo(block);
+    }
+
+    private ChainFile open(Path file) throws IOException {
+        return open.add(new ChainFile(file, store, durable::set));
+    }
+
+    private void awaitDurable(Chain expected) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> expected.equals(durable.get()));
+    }
+}

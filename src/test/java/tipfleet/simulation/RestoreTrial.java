@@ -1,0 +1,117 @@
+package tipfleet.simulation;
+
+import static tipfleet.protocol.Timing.SECOND;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.leader.Policy;
+
+/**
+ * The worst of restores. After a backup the fleet may grow, and then as few as two replicas carry the tip on through
+ * forks. Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
+ * the replicas that were away, and the replicas start one by one in any order, with elections between.
+ */
+final class RestoreTrial implements LongFunction<Optional<String>> {
+    /** What broke in the first seeds. */
+    static List<String> failures(long count) {
+        return LongStream.range(0, count)
+                .parallel()
+                .mapToObj(seed -> new RestoreTrial().apply(seed).map(what -> what + " in seed " + seed))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    @Override
+    public Optional<String> apply(long seed) {
+        return Violation.of(() -> new Run(new Scheduler(seed, false)).run());
+    }
+
+    private static final class Run {
+        private final Scheduler scheduler;
+        private final World world;
+        private final Faults faults;
+
+        Run(Scheduler scheduler) {
+            this.scheduler = scheduler;
+            Setup setup = Setup.of(scheduler.random.nextInt(3, 7), scheduler.pick(List.of(ReadMode.values())));
+            world = new World(setup.with(Policy.of(2, scheduler.pick(List.of(2, 4, 16)), 64)), scheduler);
+            faults = new Faults(world);
+        }
+
+        void run() {
+            int founders = scheduler.random.nextInt(2, world.setup.replicas() + 1);
+            List<Runnable> joins =
+                    world.replicas.stream().skip(founders).map(faults::kill).toList();
+            world.publish(3);
+            int backup = world.raft.log.size();
+            List<Disk> oldDisks = world.disks.stream().map(Disk::copy).toList();
+
+            List<ReplicaHost> away = List.of();
+            if (!joins.isEmpty() || scheduler.chance(0.7)) {
+                joins.forEach(Runnable::run);
+                scheduler.runFor(SECOND);
+                world.publish(1);
+                away = (scheduler.chance(0.3) ? List.copyOf(world.replicas) : shuffled(world.replicas))
+                        .subList(0, scheduler.random.nextInt(world.setup.replicas() - 1));
+                away.forEach(faults::kill);
+                scheduler.runFor(3 * SECOND);
+            }
+            publishUntilThePowerFails();
+
+            // The first replica is left to tell of those that joined.
+            away.stream()
+                    .filter(replica -> replica.index > 0 && scheduler.chance(0.5))
+                    .forEach(replica -> world.disks.set(
+                            replica.index, scheduler.chance(0.5) ? new Disk() : oldDisks.get(replica.index)));
+            world.raft.forgetAfter(backup, true);
+            world.promises.logWasLost();
+            startAgain();
+        }
+
+        private void publishUntilThePowerFails() {
+            world.chainWriteTime = () -> scheduler.millis(1, 500);
+            for (int i = scheduler.random.nextInt(1, 12); i > 0; i--) {
+                scheduler.runFor(scheduler.millis(0, 600));
+                switch (scheduler.random.nextInt(6)) {
+                    case 0 -> world.ledger.fork(scheduler.random.nextInt(1, 4), scheduler.random.nextInt(1, 5));
+                    case 1 -> world.ledger.jump();
+                    default -> world.ledger.extend();
+                }
+            }
+            long epoch = world.raft.chain().epoch();
+            scheduler.runUntil(() -> world.raft.chain().epoch() > epoch, scheduler.millis(0, 3_000));
+            scheduler.runFor(scheduler.millis(0, 200));
+            faults.powerCut();
+        }
+
+        private void startAgain() {
+            world.ledger.forgetLeader();
+            scheduler.runFor(3 * SECOND / 2);
+            for (int node = 0; node < world.setup.coordinators(); node++) {
+                world.restartCoordinator(node);
+            }
+            for (ReplicaHost replica : shuffled(world.replicas)) {
+                world.restartReplica(replica.index);
+                scheduler.runFor(scheduler.millis(0, 5_000));
+                if (scheduler.chance(0.3)) {
+                    world.raft.elect();
+                }
+            }
+            world.awaitCalm(45 * SECOND);
+            world.publish(1);
+            world.awaitCalm(45 * SECOND);
+            world.check();
+        }
+
+        private <T> List<T> shuffled(List<T> list) {
+            List<T> copy = new ArrayList<>(list);
+            Collections.shuffle(copy, scheduler.random);
+            return copy;
+        }
+    }
+}
