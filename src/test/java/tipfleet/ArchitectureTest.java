@@ -21,10 +21,10 @@ class ArchitectureTest {
             Set.of("ledger", "node"),
             Set.of("chain", "ethereum", "record"),
             Set.of("protocol", "net", "blockfile", "blockjson", "check"),
-            Set.of("store", "relay", "raft", "control", "publish", "report"),
+            Set.of("store", "relay", "raft", "control", "publish", "report", "balance"),
             Set.of("query", "synthetic", "follow"),
             Set.of("rpc", "model"),
-            Set.of("coordinator", "feed", "replica", "load"),
+            Set.of("coordinator", "feed", "replica", "gateway", "load"),
             Set.of("fleet"),
             Set.of("bench", "chaos"),
             Set.of("cli"));
@@ -72,7 +72,13 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(
-                        "tipfleet.coordinator", "tipfleet.feed", "tipfleet.replica", "tipfleet.query", "tipfleet.rpc")
+                        "tipfleet.coordinator",
+                        "tipfleet.feed",
+                        "tipfleet.replica",
+                        "tipfleet.gateway",
+                        "tipfleet.balance",
+                        "tipfleet.query",
+                        "tipfleet.rpc")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("tipfleet.synthetic", "tipfleet.model", "tipfleet.record", "tipfleet.report")

@@ -3,14 +3,11 @@ package tipfleet.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +16,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tipfleet.fleet.FleetFile;
-import tipfleet.fleet.Role;
 import tipfleet.load.FollowedLedger;
 import tipfleet.load.LoadRun;
 import tipfleet.load.LoadSettings;
 import tipfleet.load.Patience;
 import tipfleet.load.Progress;
-import tipfleet.load.ReplicaUrls;
 import tipfleet.load.Workload;
-import tipfleet.node.SetupException;
 import tipfleet.report.Line;
 import tipfleet.report.Report;
 import tipfleet.report.ReportText;
@@ -49,21 +42,8 @@ final class LoadCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--dir", paramLabel = "DIR", description = "Query the replicas of the fleet that `up` runs there.")
-    private @Nullable Path fleet;
-
-    @Option(names = "--urls", paramLabel = "URL", split = ",", description = "Query these replicas.")
-    private @Nullable List<String> urls;
-
-    @Option(names = "--urls-file", paramLabel = "FILE", description = "Query the replicas listed there, one to a line.")
-    private @Nullable Path urlsFile;
-
-    @Option(
-            names = "--share",
-            paramLabel = "K/N",
-            defaultValue = "0/1",
-            description = "Query only every Nth of them, from number K.")
-    private String share;
+    @Mixin
+    private ReplicaListOptions replicaList;
 
     @Mixin
     private WorkloadOptions workloadOptions;
@@ -148,30 +128,16 @@ final class LoadCommand implements Callable<Integer> {
 
     private LoadSettings settings() throws IOException {
         Workload workload = workloadOptions.resolve(DEFAULTS).workload();
-        var replicas = new ArrayList<URI>();
-        if (fleet != null) {
-            FleetFile.read(fleet).nodes(Role.REPLICA).forEach(node -> replicas.add(node.url()));
-        }
-        if (urlsFile != null) {
-            replicas.addAll(ReplicaUrls.read(urlsFile));
-        }
-        if (fleet == null && urlsFile == null && urls == null) {
-            throw new SetupException("name the replicas with --dir, --urls or --urls-file");
-        }
+        List<URI> replicas = replicaList.read();
         LoadSettings.Recording recording = recordOptions.recording(chains);
-        return WorkloadOptions.validated(() -> {
-            Objects.requireNonNullElse(urls, List.<String>of())
-                    .forEach(url -> replicas.add(ReplicaUrls.parse(url.strip())));
-            return new LoadSettings(
-                    ReplicaUrls.Share.parse(share)
-                            .of(replicas.stream().distinct().toList()),
-                    workload,
-                    seed == null ? new SecureRandom().nextLong() : seed,
-                    threads == null ? LoadSettings.threadsFor(workload) : threads,
-                    new Patience(hedge, attempt, giveUp),
-                    start == null ? null : instant(start),
-                    recording);
-        });
+        return WorkloadOptions.validated(() -> new LoadSettings(
+                replicas,
+                workload,
+                seed == null ? new SecureRandom().nextLong() : seed,
+                threads == null ? LoadSettings.threadsFor(workload) : threads,
+                new Patience(hedge, attempt, giveUp),
+                start == null ? null : instant(start),
+                recording));
     }
 
     private static Instant instant(String text) {

@@ -41,6 +41,7 @@ public final class Main {
             CoordinatorCommand.class,
             FeedCommand.class,
             ReplicaCommand.class,
+            GatewayCommand.class,
             SyntheticCommand.class,
             FollowCommand.class,
             PublishCommand.class,

@@ -3,19 +3,21 @@ package tipfleet.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tipfleet.balance.ReplicaAddress;
 import tipfleet.control.AdminClient;
-import tipfleet.fleet.Balancer;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
+import tipfleet.gateway.Gateway;
+import tipfleet.gateway.GatewaySettings;
 import tipfleet.net.ApiClient;
 import tipfleet.net.ApiException;
 import tipfleet.node.Lifecycle;
@@ -49,7 +51,7 @@ final class UpCommand implements Callable<Integer> {
     @Option(
             names = "--base-port",
             paramLabel = "PORT",
-            description = "HAProxy's port, which three ports a node follow. Default: 7000.")
+            description = "The gateway's port, which three ports a node follow. Default: 7000.")
     private @Nullable Integer basePort;
 
     @Option(names = "--ledger", description = "synthetic, or none to publish blocks yourself. Default: synthetic.")
@@ -82,7 +84,7 @@ final class UpCommand implements Callable<Integer> {
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
             LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir)));
             settings.save(dir);
-            Optional<URI> balancer = Balancer.start(fleet).map(open::add).map(Balancer::url);
+            open.add(startGateway(fleet));
             fleet.startAll();
 
             ApiClient api = open.add(new ApiClient(fleet.credentials()));
@@ -92,7 +94,7 @@ final class UpCommand implements Callable<Integer> {
                 publisher = Optional.of(open.add(
                         Publisher.startUpTo(synthetic, feed, settings.blockLimit(), new Publisher.Listener() {})));
             }
-            introduce(settings, fleet, balancer);
+            introduce(settings, fleet);
             AdminClient admin = new AdminClient(
                     api,
                     fleet.nodes(Role.COORDINATOR).stream().map(LocalNode::url).toList());
@@ -131,18 +133,22 @@ final class UpCommand implements Callable<Integer> {
         return settings;
     }
 
-    private void introduce(UpSettings settings, LocalFleet fleet, Optional<URI> balancer) {
-        URI replica = fleet.nodes(Role.REPLICA).getFirst().url();
-        URI url = balancer.orElse(replica);
+    /** In this process, since fleet.json has no place for it, and whatever kills `up` must free its port. */
+    private static Gateway startGateway(LocalFleet fleet) {
+        List<ReplicaAddress> replicas = fleet.nodes(Role.REPLICA).stream()
+                .map(replica -> ReplicaAddress.resolve(replica.url()))
+                .toList();
+        return new Gateway(GatewaySettings.onLoopback(fleet.settings().balancerPort()), replicas);
+    }
+
+    private void introduce(UpSettings settings, LocalFleet fleet) {
+        String url = "http://127.0.0.1:" + fleet.settings().balancerPort();
         System.out.printf(
                 "%d replicas, %d coordinators and a feed are up; %s lists them. Ctrl-C stops them.%n",
                 settings.replicas(), settings.coordinators(), dir.resolve("fleet.json"));
         System.out.printf(
-                "Queries:      %s (%s)%nStatus page:  %s/#%s%n",
-                url,
-                balancer.isPresent() ? "HAProxy" : "the first replica; install HAProxy to get a balancer",
-                fleet.nodes(Role.COORDINATOR).getFirst().url(),
-                "token=TOKEN, with the token in fleet.json");
+                "Queries:      %s%nStatus page:  %s/#%s%n",
+                url, fleet.nodes(Role.COORDINATOR).getFirst().url(), "token=TOKEN, with the token in fleet.json");
         if (settings.ledger() == UpSettings.Ledger.NONE) {
             System.out.printf("Publish to:   %s/v1/blocks%n%n", fleet.feed().url());
             return;

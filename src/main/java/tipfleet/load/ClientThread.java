@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.balance.Balancer;
+import tipfleet.balance.Owner;
+import tipfleet.balance.ReplicaAddress;
 import tipfleet.record.RecordClock;
 import tipfleet.record.RecordWriter;
 import tipfleet.report.Count;
@@ -27,8 +30,6 @@ final class ClientThread {
     private final Schedule schedule;
     private final QueryMaker queries;
     private final Tallies tallies;
-    private final Exchanges exchanges;
-    private final List<Target> targets;
     private final Balancer balancer;
     private final Judge judge;
     private final Requests requests;
@@ -52,22 +53,17 @@ final class ClientThread {
                 workload, 1.0 / settings.threads(), times.firstMicros(), times.startMicros(), random.split());
         queries = new QueryMaker(workload, ledger.model(), random.split());
         tallies = new Tallies(times.firstMicros() / Tally.MICROS_PER_SECOND, seconds);
-        exchanges = new Exchanges(settings.patience());
-        int allTargets = settings.threads() * settings.replicas().size();
-        var response = new Response();
-        targets = settings.replicas().stream()
-                .map(url -> new Target(
-                        url,
-                        allTargets,
-                        target -> new Connection(target, loop, response, finished::completeExceptionally)))
-                .toList();
-        balancer = new Balancer(targets, exchanges, random.split());
+        var owner = new Owner(loop, RecordClock::nowMicros, finished::completeExceptionally);
+        Patience patience = settings.patience();
+        balancer = new Balancer(owner, settings.threads(), patience.hedge(), patience.attempt(), random.split());
+        balancer.setReplicas(
+                settings.replicas().stream().map(ReplicaAddress::resolve).toList());
         judge = new Judge(ledger, queries, tallies, record);
-        requests = new Requests(balancer, exchanges, judge, tallies, settings.patience());
+        requests = new Requests(balancer, judge, tallies, patience);
     }
 
     void addChain(int number) {
-        chains.add(new ReadChain(number, targets, exchanges, judge));
+        chains.add(new ReadChain(number, balancer, judge));
     }
 
     /** The result completes when the thread's last second has been handed on. */
@@ -111,12 +107,11 @@ final class ClientThread {
 
     private void sweep(long now) {
         long end = times.endMicros();
-        exchanges.sweep(now);
-        balancer.probe(now);
+        balancer.sweep(now);
         long unsettledFrom = Math.min(Math.min(requests.sweep(now), nextDueMicros()), now);
         if (now >= times.firstMicros() && now < end) {
             chains.forEach(ReadChain::beginRoundIfIdle);
-            tallies.at(now).sampleServing(balancer.serving(), balancer.size());
+            tallies.at(now).sampleServing(balancer.serving(), balancer.targets().size());
         }
         tallies.closeBefore(Math.min(unsettledFrom, end));
         if (unsettledFrom >= end) {

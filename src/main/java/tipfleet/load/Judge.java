@@ -2,6 +2,8 @@ package tipfleet.load;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tipfleet.balance.Exchange;
+import tipfleet.balance.Response;
 import tipfleet.model.AnswerChecker;
 import tipfleet.model.ModelBlock;
 import tipfleet.model.Query;
@@ -37,6 +39,11 @@ final class Judge {
     private final QueryMaker queries;
     private final Tallies tallies;
     private final @Nullable RecordWriter record;
+
+    /** The body of the response that is being judged, up to {@link #length}. */
+    private byte[] body = new byte[0];
+
+    private int length;
     private String lastBlockHeader = "";
     private @Nullable ModelBlock lastBlock;
 
@@ -55,14 +62,17 @@ final class Judge {
     /** An answer ends the request if it is still {@code awaited}. */
     Outcome judge(Exchange exchange, Question question, int chain, boolean awaited, Response response, long now) {
         int status = response.status();
+        length = response.body().readableBytes();
+        body = length > body.length ? new byte[2 * length] : body;
+        response.body().readBytes(body, 0, length);
         if (status != 200 && status != 404 && status != 409) {
-            unanswered(exchange, question, chain, classify(response), now);
+            noAnswer(exchange, question, chain, classify(response), now);
             return Outcome.NO_ANSWER;
         }
         ModelBlock tip = blockNamed(Objects.requireNonNullElse(response.header(FollowedLedger.BLOCK_HEADER), ""));
         Verdict verdict = tip == null
                 ? new Verdict.Wrong("the answer names no block of this ledger")
-                : checker.check(question.query(), tip, status, response.body(), response.length());
+                : checker.check(question.query(), tip, status, body, length);
         String note = "";
         switch (verdict) {
             case Verdict.Right(var nextPage) when nextPage != null -> queries.offerNextPage(nextPage);
@@ -78,7 +88,15 @@ final class Judge {
         return inOrder && note.isEmpty() ? Outcome.RIGHT : Outcome.BAD;
     }
 
-    void unanswered(Exchange exchange, Question question, int chain, Reply reply, long now) {
+    void unanswered(Exchange exchange, Question question, int chain, Exchange.Failure failure, long now) {
+        Reply reply = switch (failure) {
+            case TIMED_OUT -> Reply.None.TIMED_OUT;
+            case CONNECTION_FAILED -> Reply.None.CONNECTION_FAILED;
+        };
+        noAnswer(exchange, question, chain, reply, now);
+    }
+
+    private void noAnswer(Exchange exchange, Question question, int chain, Reply reply, long now) {
         // An attempt that timed out was counted when it turned slow.
         if (chain == Attempt.NO_CHAIN && reply != Reply.None.TIMED_OUT) {
             tallies.at(question.dueMicros()).add(reply instanceof Reply.Refusal ? Count.REFUSED : Count.BROKEN, 1);
@@ -106,20 +124,20 @@ final class Judge {
     }
 
     /** The model has vouched for the body and the block that it names, so neither is parsed again. */
-    private static Reply rightAnswer(Response response, ModelBlock tip) {
+    private Reply rightAnswer(Response response, ModelBlock tip) {
         try {
             return new Reply.Answer(
                     response.status(),
                     new BlockName(tip.header().height(), tip.header().hash()),
                     Long.parseLong(response.header("Ledger-Epoch")),
-                    Fingerprint.of(response.body(), response.length()));
+                    Fingerprint.of(body, length));
         } catch (NumberFormatException e) {
             return classify(response);
         }
     }
 
-    private static Reply classify(Response response) {
-        return Replies.classify(response.status(), response::header, response.body(), response.length());
+    private Reply classify(Response response) {
+        return Replies.classify(response.status(), response::header, body, length);
     }
 
     private boolean checkOrder(Exchange exchange, Question question, ModelBlock tip, long now) {

@@ -1,10 +1,13 @@
 package tipfleet.load;
 
 import java.util.List;
+import tipfleet.balance.Balancer;
+import tipfleet.balance.Exchange;
+import tipfleet.balance.Response;
+import tipfleet.balance.Target;
 import tipfleet.model.Query;
 import tipfleet.record.Attempt;
 import tipfleet.record.RecordClock;
-import tipfleet.record.Reply;
 
 /**
  * Reads the tip from one replica after another, ready or not, each read sent only once the one before has ended. That
@@ -17,15 +20,15 @@ final class ReadChain {
 
     private final int number;
     private final List<Target> targets;
-    private final Exchanges exchanges;
+    private final Balancer balancer;
     private final Judge judge;
     private int nextTarget;
     private int readsLeft;
 
-    ReadChain(int number, List<Target> targets, Exchanges exchanges, Judge judge) {
+    ReadChain(int number, Balancer balancer, Judge judge) {
         this.number = number;
-        this.targets = targets;
-        this.exchanges = exchanges;
+        this.balancer = balancer;
+        targets = balancer.targets();
         this.judge = judge;
         nextTarget = number % targets.size();
     }
@@ -41,8 +44,8 @@ final class ReadChain {
         while (--readsLeft > 0) {
             Target target = targets.get(nextTarget);
             nextTarget = (nextTarget + 1) % targets.size();
-            if (target.hasRoom()) {
-                exchanges.send(new Read(target));
+            if (balancer.hasRoom(target)) {
+                balancer.send(new Read(target));
                 return;
             }
         }
@@ -57,19 +60,19 @@ final class ReadChain {
         }
 
         @Override
-        void responded(Response response, long nowMicros) {
+        protected void responded(Response response, long nowMicros) {
             judge.judge(this, question, chain, true, response, nowMicros);
             moveOn();
         }
 
         @Override
-        void unanswered(Reply.None reason, long nowMicros) {
+        protected void unanswered(Failure reason, long nowMicros) {
             judge.unanswered(this, question, chain, reason, nowMicros);
             moveOn();
         }
 
         @Override
-        void slow(long nowMicros) {
+        protected void slow(long nowMicros) {
             moveOn();
         }
 

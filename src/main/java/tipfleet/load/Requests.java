@@ -2,10 +2,13 @@ package tipfleet.load;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import tipfleet.balance.Balancer;
+import tipfleet.balance.Exchange;
+import tipfleet.balance.Response;
+import tipfleet.balance.Target;
 import tipfleet.model.Query;
 import tipfleet.record.Attempt;
 import tipfleet.record.RecordClock;
-import tipfleet.record.Reply;
 import tipfleet.report.Count;
 
 /**
@@ -14,7 +17,6 @@ import tipfleet.report.Count;
  */
 final class Requests {
     private final Balancer balancer;
-    private final Exchanges exchanges;
     private final Judge judge;
     private final Tallies tallies;
     private final long patienceMicros;
@@ -24,9 +26,8 @@ final class Requests {
 
     private final Deque<Request> waiting = new ArrayDeque<>();
 
-    Requests(Balancer balancer, Exchanges exchanges, Judge judge, Tallies tallies, Patience patience) {
+    Requests(Balancer balancer, Judge judge, Tallies tallies, Patience patience) {
         this.balancer = balancer;
-        this.exchanges = exchanges;
         this.judge = judge;
         this.tallies = tallies;
         patienceMicros = patience.request().toNanos() / 1000;
@@ -79,7 +80,7 @@ final class Requests {
             if (request.attempts++ > 0) {
                 tallies.at(request.dueMicros).add(Count.RETRIES, 1);
             }
-            exchanges.send(new Try(request, target));
+            balancer.send(new Try(request, target));
         }
     }
 
@@ -120,8 +121,7 @@ final class Requests {
         }
 
         @Override
-        void responded(Response response, long nowMicros) {
-            target.heardMicros = nowMicros;
+        protected void responded(Response response, long nowMicros) {
             Judge.Outcome outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
             if (outcome == Judge.Outcome.NO_ANSWER) {
                 tryElsewhere();
@@ -134,14 +134,14 @@ final class Requests {
         }
 
         @Override
-        void unanswered(Reply.None reason, long nowMicros) {
+        protected void unanswered(Failure reason, long nowMicros) {
             judge.unanswered(this, question, Attempt.NO_CHAIN, reason, nowMicros);
             tryElsewhere();
             dispatch();
         }
 
         @Override
-        void slow(long nowMicros) {
+        protected void slow(long nowMicros) {
             tallies.at(request.dueMicros).add(Count.SLOW, 1);
             tryElsewhere();
         }

@@ -3,20 +3,17 @@ package tipfleet.follow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.Haproxy;
 import tipfleet.fleet.InBothReadModes;
-import tipfleet.fleet.Installation;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
@@ -39,7 +36,7 @@ class WalletsIT {
                 LocalFleet fleet = LocalFleet.start(
                         FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1).withTipRead(mode));
                 Child follower = Programs.follower(fleet, anvil.url);
-                Child balancer = haproxy(fleet)) {
+                Child balancer = Haproxy.start(fleet, folder)) {
             URI rpc = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort() + "/rpc");
             List<LocalNode> replicas = fleet.nodes(Role.REPLICA);
             replicas.forEach(replica -> awaitAnswer(replica.url().resolve("/rpc")));
@@ -63,19 +60,6 @@ class WalletsIT {
                 assertThat(report).contains("\"vanished\"");
             }
         }
-    }
-
-    private Child haproxy(LocalFleet fleet) throws IOException {
-        Path servers = Files.writeString(
-                folder.resolve("replicas.cfg"),
-                fleet.nodes(Role.REPLICA).stream()
-                        .map(replica -> "    server " + replica.id() + " " + replica.endpoint() + "\n")
-                        .collect(Collectors.joining("", "backend replicas\n", "")));
-        ProcessBuilder builder = new ProcessBuilder(
-                "haproxy", "-db", "-f", Installation.etc("haproxy.cfg").toString(), "-f", servers.toString());
-        builder.environment()
-                .put("TIPFLEET_BIND", "127.0.0.1:" + fleet.settings().balancerPort());
-        return Child.start(folder, builder);
     }
 
     private static void awaitAnswer(URI rpc) {

@@ -26,8 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import tipfleet.blockjson.BlockJson;
-import tipfleet.fleet.Balancer;
+import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.Haproxy;
 import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.Installation;
 import tipfleet.fleet.LocalFleet;
@@ -37,7 +38,7 @@ import tipfleet.ledger.Block;
 import tipfleet.protocol.ReadMode;
 import tipfleet.query.Wire.Response;
 
-/** A real fleet as the outside meets it: through the shipped balancer settings, and by the OpenAPI file. */
+/** A real fleet as the outside meets it: through the gateway and the shipped balancer settings, and by the OpenAPI file. */
 @InBothReadModes
 class FrontDoorIT {
     private static final String TIP = Wire.request("GET", "/v1/tip");
@@ -70,10 +71,37 @@ class FrontDoorIT {
     }
 
     @Test
+    void gatewayFollowsItsListAndHidesAPausedAKilledAndAStoppedReplica() throws Exception {
+        Path list = Files.writeString(
+                directory.resolve("replicas"), replicas.getFirst().url() + "\n");
+        List<String> command = new ArrayList<>(Installation.command("gateway", "gateway"));
+        command.addAll(List.of("--urls-file", list.toString(), "--threads", "2"));
+        command.addAll(List.of("--port", Integer.toString(fleet.settings().balancerPort())));
+        try (Child _ = Child.start(directory, new ProcessBuilder(command))) {
+            soon().until(() -> get("/v1/tip").status() == 200);
+
+            Files.write(
+                    list, replicas.stream().map(node -> node.url().toString()).toList());
+            soon().until(() -> get("/metrics").body().contains("tipfleet_gateway_replicas_ready 3.0"));
+
+            replicas.getFirst().pause();
+            for (int i = 0; i < 100; i++) {
+                assertThat(get("/v1/tip").status()).isEqualTo(200);
+            }
+            replicas.getFirst().resume();
+            soon().until(() -> get("/metrics").body().contains("tipfleet_gateway_replicas_ready 3.0"));
+
+            loseReplicasBehindBalancer();
+            assertThat(get("/health/ready").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
     @Tag("tools")
     void haproxyHidesAKilledAndAStoppedReplica() throws Exception {
-        try (Balancer _ = Balancer.start(fleet).orElseThrow()) {
+        try (Child _ = Haproxy.start(fleet, directory)) {
             loseReplicasBehindBalancer();
+            assertThat(get("/metrics").status()).isEqualTo(404);
         }
     }
 
@@ -104,6 +132,7 @@ class FrontDoorIT {
                 .start();
         try {
             loseReplicasBehindBalancer();
+            assertThat(get("/metrics").status()).isEqualTo(404);
         } finally {
             nginx.destroy();
             nginx.waitFor();
@@ -196,10 +225,14 @@ class FrontDoorIT {
         }
 
         replicas.get(2).kill();
-        soon().until(() -> send(port, CALL).status() == 429);
+        // At once, while a balancer may still take that replica for healthy.
+        assertThat(send(port, CALL).status()).isEqualTo(429);
         api.check("POST", "/rpc", send(port, CALL));
         api.check("GET", "/v1/tip", send(port, TIP));
-        assertThat(send(port, Wire.request("GET", "/metrics")).status()).isEqualTo(404);
+    }
+
+    private Response get(String target) throws IOException {
+        return send(fleet.settings().balancerPort(), Wire.request("GET", target));
     }
 
     /** Never retries. */

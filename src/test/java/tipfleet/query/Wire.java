@@ -18,21 +18,21 @@ import tipfleet.net.Mappers;
 import tools.jackson.databind.JsonNode;
 
 /** An HTTP connection that sends exactly the bytes that it is given, and reads only when told to. */
-final class Wire implements AutoCloseable {
+public final class Wire implements AutoCloseable {
     final Socket socket = new Socket();
     private final InputStream in;
 
-    record Response(int status, Map<String, String> headers, String body) {
+    public record Response(int status, Map<String, String> headers, String body) {
         JsonNode json() {
             return Mappers.JSON.readTree(body);
         }
 
-        String at(String pointer) {
+        public String at(String pointer) {
             return json().at(pointer).asString();
         }
     }
 
-    Wire(int port) throws IOException {
+    public Wire(int port) throws IOException {
         socket.setSoTimeout(30_000);
         socket.setTcpNoDelay(true);
         socket.setReceiveBufferSize(32 << 10);
@@ -40,7 +40,7 @@ final class Wire implements AutoCloseable {
         in = new BufferedInputStream(socket.getInputStream());
     }
 
-    static String request(String method, String target, String... headers) {
+    public static String request(String method, String target, String... headers) {
         StringBuilder text = new StringBuilder(method + " " + target + " HTTP/1.1\r\nHost: test\r\n");
         for (String header : headers) {
             text.append(header).append("\r\n");
@@ -48,32 +48,32 @@ final class Wire implements AutoCloseable {
         return text + "\r\n";
     }
 
-    static String post(String target, String body) {
+    public static String post(String target, String body) {
         return request("POST", target, "Content-Type: application/json", "Content-Length: " + body.length()) + body;
     }
 
-    Wire send(String text) throws IOException {
+    public Wire send(String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(ISO_8859_1));
         return this;
     }
 
-    Response get(String target, String... headers) throws IOException {
+    public Response get(String target, String... headers) throws IOException {
         return send(request("GET", target, headers)).read();
     }
 
-    Response read() throws IOException {
+    public Response read() throws IOException {
         Response head = readHead();
         byte[] body = in.readNBytes(Integer.parseInt(head.headers().getOrDefault("Content-Length", "0")));
         return new Response(head.status(), head.headers(), new String(body, ISO_8859_1));
     }
 
-    Response readHead() throws IOException {
+    public Response readHead() throws IOException {
         int status = Integer.parseInt(line().split(" ", -1)[1]);
         return new Response(status, fields(), "");
     }
 
     /** The fields of the next server-sent event. A comment is a field with an empty name. */
-    Map<String, String> fields() throws IOException {
+    public Map<String, String> fields() throws IOException {
         Map<String, String> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (String line = line(); !line.isEmpty(); line = line()) {
             fields.put(
@@ -84,13 +84,13 @@ final class Wire implements AutoCloseable {
     }
 
     /** The next event that is not a comment. */
-    Map<String, String> event() throws IOException {
+    public Map<String, String> event() throws IOException {
         Map<String, String> fields = fields();
         return fields.containsKey("event") ? fields : event();
     }
 
     /** Every response until the server closes. */
-    List<Response> readAll() throws IOException {
+    public List<Response> readAll() throws IOException {
         List<Response> responses = new ArrayList<>();
         while (!closedByServer()) {
             responses.add(read());
@@ -99,7 +99,7 @@ final class Wire implements AutoCloseable {
     }
 
     /** Waits for the next byte, or for the end. */
-    boolean closedByServer() throws IOException {
+    public boolean closedByServer() throws IOException {
         try {
             in.mark(1);
             boolean ended = in.read() < 0;

@@ -1,41 +1,34 @@
-package tipfleet.load;
+package tipfleet.balance;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.net.Transport;
-import tipfleet.record.RecordClock;
-import tipfleet.record.Reply;
 
 /** A kept-alive connection to a replica, which carries one exchange at a time. */
 final class Connection extends ByteToMessageDecoder {
     private final Target target;
-    private final Consumer<Throwable> bugs;
-    private final Response response;
+    private final Owner owner;
     private final Channel channel;
     private @Nullable Exchange current;
 
     /** Begins to connect. Call {@link #send} before returning to the loop. */
-    Connection(Target target, EventLoop loop, Response response, Consumer<Throwable> bugs) {
+    Connection(Target target, Owner owner) {
         this.target = target;
-        this.bugs = bugs;
-        this.response = response;
+        this.owner = owner;
         ChannelFuture connecting = Transport.client(
-                        loop, created -> created.pipeline().addLast(this))
-                .connect(target.address());
+                        owner.loop(), created -> created.pipeline().addLast(this))
+                .connect(target.address().socket());
         channel = connecting.channel();
         // With no descriptor to be had, the channel is a stand-in that never opens, and so never closes.
         ChannelFuture ended = connecting.cause() == null ? channel.closeFuture() : connecting;
         // Deferred, so that a connection which fails at once does not end its exchange inside the caller.
-        ended.addListener(_ -> loop.execute(this::closed));
+        ended.addListener(_ -> owner.loop().execute(this::closed));
     }
 
     void send(Exchange exchange) {
@@ -49,10 +42,14 @@ final class Connection extends ByteToMessageDecoder {
     void abandon(Exchange exchange, long nowMicros) {
         if (exchange.equals(current)) {
             current = null;
-            if (channel.isRegistered()) {
-                channel.close();
-            }
-            exchange.end(Reply.None.TIMED_OUT, nowMicros);
+            close();
+            exchange.end(Exchange.Failure.TIMED_OUT, nowMicros);
+        }
+    }
+
+    void close() {
+        if (channel.isRegistered()) {
+            channel.close();
         }
     }
 
@@ -65,39 +62,39 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws ProtocolException {
-        long nowMicros = RecordClock.nowMicros();
-        if (!response.readFrom(in)) {
+        long nowMicros = owner.nowMicros();
+        target.heardMicros = nowMicros;
+        Exchange exchange = current;
+        Response response = Response.read(in, exchange != null && exchange.isHead());
+        if (response == null) {
             return;
         }
-        Exchange exchange = current;
         if (exchange == null || in.isReadable()) {
             throw new ProtocolException("a response that was not asked for");
         }
         current = null;
-        if (response.keepsAlive()) {
+        if (response.keepsAlive() && !target.isRetired()) {
             target.release(this);
         } else {
-            channel.close();
+            close();
         }
         try {
             exchange.end(response, nowMicros);
         } catch (RuntimeException | Error e) {
-            bugs.accept(e);
+            owner.bugs().accept(e);
         }
     }
 
     /** A reset, or a malformed response: the exchange ends when the channel has closed. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        channel.close();
+        close();
     }
 
     private void write(Exchange exchange) {
-        byte[] ending = target.requestEnding();
-        ByteBuf request = channel.alloc().ioBuffer("GET ".length() + exchange.path.length() + ending.length);
-        request.writeCharSequence("GET ", StandardCharsets.US_ASCII);
-        request.writeBytes(exchange.path.getBytes(StandardCharsets.US_ASCII));
-        channel.writeAndFlush(request.writeBytes(ending), channel.voidPromise());
+        ByteBuf request = channel.alloc().ioBuffer();
+        exchange.writeRequest(request);
+        channel.writeAndFlush(request, channel.voidPromise());
     }
 
     private void closed() {
@@ -105,7 +102,7 @@ final class Connection extends ByteToMessageDecoder {
         Exchange exchange = current;
         current = null;
         if (exchange != null) {
-            exchange.end(Reply.None.CONNECTION_FAILED, RecordClock.nowMicros());
+            exchange.end(Exchange.Failure.CONNECTION_FAILED, owner.nowMicros());
         }
     }
 }

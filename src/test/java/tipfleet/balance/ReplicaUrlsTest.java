@@ -1,4 +1,4 @@
-package tipfleet.load;
+package tipfleet.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

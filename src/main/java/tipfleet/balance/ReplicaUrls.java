@@ -1,4 +1,4 @@
-package tipfleet.load;
+package tipfleet.balance;
 
 import java.io.IOException;
 import java.net.URI;

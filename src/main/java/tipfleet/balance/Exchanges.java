@@ -1,18 +1,19 @@
-package tipfleet.load;
+package tipfleet.balance;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Sends a thread's exchanges and times them. All wait equally long, so two queues do the work of a timer each. */
+/** Sends a loop's exchanges and times them. All wait equally long, so two queues do the work of a timer each. */
 final class Exchanges {
-    private final long hedgeMicros;
+    private final long slowMicros;
     private final long timeoutMicros;
     private final Deque<Exchange> young = new ArrayDeque<>();
     private final Deque<Exchange> slow = new ArrayDeque<>();
 
-    Exchanges(Patience patience) {
-        hedgeMicros = patience.hedge().toNanos() / 1000;
-        timeoutMicros = patience.attempt().toNanos() / 1000;
+    Exchanges(Duration slowAfter, Duration timeout) {
+        slowMicros = slowAfter.toNanos() / 1000;
+        timeoutMicros = timeout.toNanos() / 1000;
     }
 
     void send(Exchange exchange) {
@@ -21,7 +22,7 @@ final class Exchanges {
     }
 
     void sweep(long nowMicros) {
-        while (isDone(young, nowMicros - hedgeMicros)) {
+        while (isDone(young, nowMicros - slowMicros)) {
             Exchange exchange = young.remove();
             if (!exchange.hasEnded()) {
                 slow.add(exchange);

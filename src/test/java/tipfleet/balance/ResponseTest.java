@@ -1,4 +1,4 @@
-package tipfleet.load;
+package tipfleet.balance;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseTest {
-    private final Response response = new Response();
-
     @Test
     void responseThatArrivesByteByByteIsTakenOnlyWhenWhole() throws ProtocolException {
         String body = "\r\nConnection: close\r\n\r\n";
@@ -22,17 +20,36 @@ class ResponseTest {
         ByteBuf in = Unpooled.buffer();
 
         for (byte next : text.getBytes(US_ASCII)) {
-            assertThat(response.readFrom(in)).isFalse();
+            assertThat(Response.read(in, false)).isNull();
             in.writeByte(next);
         }
 
-        assertThat(response.readFrom(in)).isTrue();
+        Response response = Response.read(in, false);
         assertThat(in.isReadable()).isFalse();
         assertThat(response.status()).isEqualTo(404);
         assertThat(response.header("Ledger-Epoch")).isEqualTo("7");
         assertThat(response.header("Ledger")).isNull();
         assertThat(response.keepsAlive()).isTrue();
-        assertThat(new String(response.body(), 0, response.length(), US_ASCII)).isEqualTo(body);
+        assertThat(response.body().toString(US_ASCII)).isEqualTo(body);
+    }
+
+    @Test
+    void answerToHeadAndNotModifiedEndWithTheirHeads() throws ProtocolException {
+        ByteBuf in = Unpooled.copiedBuffer(
+                "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nHTTP/1.1 304 Not Modified\r\n\r\n", US_ASCII);
+
+        assertThat(Response.read(in, true).header("Content-Length")).isEqualTo("9");
+        assertThat(Response.read(in, false).status()).isEqualTo(304);
+        assertThat(in.isReadable()).isFalse();
+    }
+
+    @Test
+    void connectionHeaderIsNotPassedOn() throws ProtocolException {
+        String text = "HTTP/1.1 204 No Content\r\nA: Connection: b\r\nconnection: close\r\nC: d\r\n\r\n";
+        Response response = Response.read(Unpooled.copiedBuffer(text, US_ASCII), false);
+
+        assertThat(response.keepsAlive()).isFalse();
+        assertThat(response.endToEndHeaders()).isEqualTo("A: Connection: b\r\nC: d\r\n");
     }
 
     @ParameterizedTest
@@ -47,6 +64,6 @@ class ResponseTest {
     void responseOfUnknownOrExcessiveLengthIsAnError(String head) {
         ByteBuf in = Unpooled.copiedBuffer(head + "\r\n\r\n", US_ASCII);
 
-        assertThatThrownBy(() -> response.readFrom(in)).isInstanceOf(ProtocolException.class);
+        assertThatThrownBy(() -> Response.read(in, false)).isInstanceOf(ProtocolException.class);
     }
 }
