@@ -78,6 +78,33 @@ and 0.9 s before, and 2.7, 1.1, 0.58 and 0.50 s after. **The first still misses.
 that only if the feed then stood idle: after a restart the publisher is already waiting, and the compiling has to be paid
 for either way. We did not build one. The feed is level with a 2 s ledger again after the second block.
 
+A third look found no cure that is worth its price. The host was busy (load 25 to 30), so these are medians of five
+interleaved runs, and differences under 0.3 s in the first block mean nothing.
+
+| Parsing and encoding alone, one core, s | First | Fourth |
+| --- | --- | --- |
+| As it is, in two series | 1.9, 2.1 | 0.47, 0.41 |
+| Hex parsed in the parser's buffer, and no sorting of equal keys | 1.8 | 0.41 |
+| Also loops compiled sooner, and the heap touched at the start | 1.9 | 0.34 |
+| C2 for cryptography only | 1.2 | 0.55 |
+| C1 only | 1.3 | 0.78 |
+
+We had guessed that garbage was the cost, since one profile showed 29% in the kernel's zeroing of pages. It is the
+compiling. C2 for cryptography only did not carry over to the real feed either: in two runs each, the first post took 2.4
+and 2.0 s against 2.9 and 1.9 s, and the last three 0.7 to 1.0 s against 0.4 to 0.6 s. Every fork's burst would pay for one
+block after a start. On two cores the first took 1.9 s twice. Nothing was changed.
+
+## Coordinators that go back
+
+The feed ignores an older chain from an earlier term, because a deposed leader's would make it delete files and call
+blocks abandoned. Coordinators on old disks look the same, and a feed that had kept running then refused every block for good.
+
+| Option | |
+| --- | --- |
+| Believe it after some seconds, as replicas do | Their grants rest on quorum rounds; the feed's copy does not. A leader with a stuck disk claims to lead for as long as it is stuck. |
+| A new message that asks for a quorum round | A coordinator of the last release cannot read it. |
+| Register a block that is always refused, and wait for the verdict (chosen) | Only a real leader can commit it. It costs one log entry. |
+
 ## Bad input
 
 Fuzzing found the JSON library's advice about its own options ("enable `JsonReadFeature...`") in our errors, and filtering

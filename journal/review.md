@@ -51,7 +51,7 @@ RocksDB 11.8.1 was then read at its tag.
 | An ingestion is durable when it returns. | The same syncs the file and its folder, and `version_set.cc` the manifest. `StorePowerLossIT` agrees. | Yes |
 | A failed one leaves nothing, or damage that we notice. | It deletes its link even if the manifest may name it. The next open then finds a table missing, and we rebuild. | Yes |
 | Reads check checksums, and an iterator that meets damage shows no older entry instead. | `verify_checksums` is on by default; `MergingIterator::Valid` needs a good status. | Yes |
-| A pooled iterator is usable after an error. | `Seek` clears the status, but a table that could not be opened is an error iterator for good (`table_cache.cc`). One moment without descriptors would have failed history pages until the next merge. | **No.** It is now closed. No test forces this. |
+| A pooled iterator is usable after an error. | `Seek` clears the status, but a table that could not be opened is an error iterator for good (`table_cache.cc`). One moment without descriptors would have failed history pages until the next merge. | **No.** It is now closed, and `StoreDamageTest` fails otherwise. |
 | Readers never delete files. | Whoever lets go of a compacted table last deletes it, which can be a query. | **No.** `avoid_unnecessary_blocking_io` is now set. |
 | Only our rule starts compactions. | `column_family.cc` gives universal compaction a full rewrite every 30 days, from two settings. A fleet that started together would do it together. | **No.** Both are now 0. |
 | A full disk during a compaction loses nothing. | `error_handler.cc` makes it a soft error. After a hard one, ingestion returns that error and we reopen. | Yes |
@@ -69,7 +69,30 @@ source was not read. But a read after the store had closed also opened it again,
 | A first `up` that was killed while founding left a folder that had to be deleted. | The credentials are a draft until founding is complete, and a draft lets `up` start over. Lost credentials never do. | `FoundingIT` |
 | The demo's 1 GB counted for each run of `up`. | It counts the blocks that the fleet has. | `PublisherTest` |
 
+## Second review
+
+Another reader, again not the author, read every package that a node runs, and `check`, `fleet` and `follow`, as of 0.1.0. Again no
+path to a wrong answer or a lost block was found.
+
+| What went wrong | Fix | Evidence |
+| --- | --- | --- |
+| **A feed that outlived a restore of the coordinators refused every block for good**, if their term and chain were both older than its own. | It [asks that leader to commit something](feed.md#coordinators-that-go-back). | `FeedNodeTest` failed |
+| **Under TLS, each HTTP connection waited for a reverse DNS look-up**, inside the JDK's server. The final check found it. | The process makes none. | `ForwardResolverTest` failed |
+| The checker set a replica's whole log aside after any clock step and any restart. | Only a process that started under the step loses its say, over the blocks of its life. Fault logs say when a clock is right again. | `HeldBlocksTest` |
+| `RaftMember` routed messages, recovered, and helped others recover. | The last two are `Participation` and `Witness`. | The Raft tests, unchanged |
+
+The first test for the RocksDB iterator failed with the fix as well as without: opening the store had already opened
+every table. It now opens the base alone.
+
+| Assumption | How it was checked | Holds |
+| --- | --- | --- |
+| Netty's event loops have buffer caches of their own. | `AdaptivePoolingAllocator`, in 4.2.7, gives them only to its own thread class, and ours are plain threads. | **No.** Its class saved 70 ns for a request's two buffers, so ours stay. |
+| Tables are opened after the base is, so a query can meet a failure to open one. | `version_builder.cc` opens 16 at most. | Yes |
+
 ## Left as it is
 
+- The feed's first JSON block can take over 2 s on one core: see [feed.md](feed.md#time).
+- A process that starts with its clock a few seconds behind can date its first line, about a block from before its start,
+  too early. That makes the checker stricter by one replica's word, and never laxer.
 - Among the 60 largest repeats, those that remain are
   constructors, option lists and builders that share only their shape, and a few lines of test fakes.
