@@ -21,12 +21,17 @@ final class WallClocks {
 
     /** What the node's process needs in its environment. The library looks at the node's file once a second. */
     Map<String, String> environment(LocalNode node) throws IOException {
-        set(node, Duration.ZERO);
+        // A node that starts again during a step has the wrong clock still.
+        if (Files.notExists(directory.resolve(node.id()))) {
+            set(node, Duration.ZERO);
+        }
         return Map.of(
                 "LD_PRELOAD", library,
                 "FAKETIME_TIMESTAMP_FILE", directory.resolve(node.id()).toString(),
                 "FAKETIME_CACHE_DURATION", "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                // A real step leaves the times of existing files alone.
+                "NO_FAKE_STAT", "1",
                 // Its workaround for some versions of glibc makes every timed wait of a JVM return at once.
                 "FAKETIME_FORCE_MONOTONIC_FIX", "0");
     }
