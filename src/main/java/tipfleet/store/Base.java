@@ -111,6 +111,12 @@ final class Base implements AutoCloseable {
 
     /** Like {@link #continueMerge}, it throws {@link DamagedDataException} if a block file is at fault. */
     void beginMerge(Batch batch) throws IOException {
+        long first = batch.entries().getFirst().sequence();
+        if (first != progress.count()) {
+            // An entry that was merged twice would list its transactions twice in every history.
+            throw new IllegalStateException(
+                    "a batch from entry " + first + " cannot follow the base's " + progress.count() + " entries");
+        }
         // After a failure the name may still be linked to a table of the base, which must not be overwritten.
         Files.deleteIfExists(batchFile);
         try {
