@@ -79,6 +79,8 @@ path to a wrong answer or a lost block was found.
 | **A feed that outlived a restore of the coordinators refused every block for good**, if their term and chain were both older than its own. | It [asks that leader to commit something](feed.md#coordinators-that-go-back). | `FeedNodeTest` failed |
 | **Under TLS, each HTTP connection waited for a reverse DNS look-up**, inside the JDK's server. The final check found it. | The process makes none. | `ForwardResolverTest` failed |
 | The checker set a replica's whole log aside after any clock step and any restart. | Only a process that started under the step loses its say, over the blocks of its life. Fault logs say when a clock is right again. | `HeldBlocksTest` |
+| Fault runs reset a node's stepped clock whenever they started it, so none had ever started with the wrong time. | It stays wrong. | A scripted run: one process's 171 lines were an hour early, and all five logs were used |
+| An I/O error just after an ingestion would have merged its blocks again, repeating items in histories. | The base refuses such a batch, which ends the process. | By reading |
 | `RaftMember` routed messages, recovered, and helped others recover. | The last two are `Participation` and `Witness`. | The Raft tests, unchanged |
 
 The first test for the RocksDB iterator failed with the fix as well as without: opening the store had already opened
@@ -87,6 +89,7 @@ every table. It now opens the base alone.
 | Assumption | How it was checked | Holds |
 | --- | --- | --- |
 | Netty's event loops have buffer caches of their own. | `AdaptivePoolingAllocator`, in 4.2.7, gives them only to its own thread class, and ours are plain threads. | **No.** Its class saved 70 ns for a request's two buffers, so ours stay. |
+| A MicroRaft handover always ends, so proposals go on if the heir never stands. | `TransferLeadershipTask`, after the 0.8 tag, fails it after ten heartbeat periods. | Yes |
 | Tables are opened after the base is, so a query can meet a failure to open one. | `version_builder.cc` opens 16 at most. | Yes |
 
 ## Left as it is
