@@ -51,7 +51,8 @@ final class DurableLog {
     /** True at first, since the file may end in a torn frame. */
     private boolean needsRewrite = true;
 
-    private DurableLog(LogFile file, LongSupplier nanos) {
+    /** A log that is empty and not intact. */
+    DurableLog(LogFile file, LongSupplier nanos) {
         this.file = file;
         this.nanos = nanos;
     }

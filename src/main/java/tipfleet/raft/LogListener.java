@@ -30,6 +30,6 @@ public interface LogListener {
     /** Called on any thread: the clients that this member could serve as leader. Leadership goes to where they are. */
     Reach reach();
 
-    /** The member cannot go on: it has met a bug, or cannot even read its log. */
+    /** The member cannot go on: it has met a bug. */
     void failed(Throwable cause);
 }

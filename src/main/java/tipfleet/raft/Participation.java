@@ -35,6 +35,7 @@ final class Participation {
     private DurableLog log;
     private @Nullable Recovery recovery;
     private @Nullable String diskTrouble;
+    private boolean unreadable;
     private long rewriteAtNanos = Long.MIN_VALUE;
     private volatile @Nullable Consensus consensus;
     private volatile MemberStatus status;
@@ -88,6 +89,9 @@ final class Participation {
     }
 
     void tick() {
+        if (unreadable) {
+            reopen();
+        }
         recover();
         if (recovery != null) {
             postbox.broadcast(recovery.inquiry());
@@ -120,20 +124,28 @@ final class Participation {
         if (running != null) {
             running.stop();
         }
+        reopen();
+        status = describe();
+    }
+
+    /** What failed the write, such as a lack of descriptors, may fail this too. The member then vouches for nothing. */
+    private void reopen() {
         try {
             log = openLog();
+            unreadable = false;
         } catch (IOException e) {
-            listener.failed(e);
+            log = new DurableLog(host.file(), host.logThread()::nanos);
+            unreadable = true;
+            return;
         }
         if (recovery == null) {
             postbox.changeTicket(host.random().nextLong());
             recovery = newRecovery();
         }
-        status = describe();
     }
 
     private void recover() {
-        if (recovery == null) {
+        if (recovery == null || unreadable) {
             return;
         }
         if (!recovery.tryFinish(host.logThread().nanos())) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.raft.SimulatedCluster.millis;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,22 @@ class FailoverTest {
         cluster.awaitProgress(2_000);
         cluster.await("all vote", 1_000, () -> cluster.machines.stream().allMatch(SimulatedMachine::votes));
         assertThat(first.member().status().diskTrouble()).isNull();
+    }
+
+    @Test
+    void membersThatCannotEvenOpenTheirLogsReturnWhenTheyCan() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        for (boolean failing : List.of(true, false)) {
+            for (SimulatedMachine machine : cluster.machines) {
+                machine.diskFull = failing;
+                machine.diskUnreadable = failing;
+            }
+            cluster.run(2_000);
+            assertThat(cluster.findLeader().isEmpty()).isEqualTo(failing);
+        }
+
+        cluster.awaitProgress(100);
+        assertThat(cluster.leader().client().doubt).isZero();
     }
 
     @Test

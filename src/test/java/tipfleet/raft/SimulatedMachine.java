@@ -19,6 +19,7 @@ final class SimulatedMachine {
     byte[] disk = new byte[0];
     boolean diskIsCopy;
     boolean diskFull;
+    boolean diskUnreadable;
     long syncNanos = SimulatedCluster.millis(1);
 
     private final SimulatedCluster cluster;
@@ -111,7 +112,10 @@ final class SimulatedMachine {
         }
 
         @Override
-        public byte[] read() {
+        public byte[] read() throws IOException {
+            if (diskUnreadable) {
+                throw new IOException("Too many open files");
+            }
             return disk;
         }
 
