@@ -25,22 +25,28 @@ final class DrainCommand implements Callable<Integer> {
     @Option(names = "--force", description = "Drain it even if no other replica serves.")
     private boolean force;
 
-    @Parameters(paramLabel = "REPLICA", description = "The replica's id.")
-    private String replica;
+    @Parameters(paramLabel = "REPLICA", arity = "1..*", description = "The ids of the replicas.")
+    private List<String> replicas;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        for (String replica : replicas) {
+            change(replica);
+        }
+        return 0;
+    }
+
+    private void change(String replica) throws IOException, InterruptedException {
         fleet.run(admin -> {
-            if (!undo && !force && isLastServing(admin.fleet())) {
+            if (!undo && !force && isLastServing(replica, admin.fleet())) {
                 throw new SetupException(replica + " is the last replica that serves; --force drains it all the same");
             }
             admin.setDrained(replica, !undo);
         });
         System.out.println(replica + (undo ? " may serve again." : " is drained."));
-        return 0;
     }
 
-    private boolean isLastServing(FleetView view) {
+    private static boolean isLastServing(String replica, FleetView view) {
         return view.replicas().stream()
                 .filter(each -> each.state() == ReplicaState.SERVING && !each.drained())
                 .map(FleetView.Replica::id)

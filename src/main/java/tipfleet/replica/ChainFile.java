@@ -44,6 +44,7 @@ final class ChainFile implements AutoCloseable {
     private final AtomicReference<@Nullable Chain> waiting = new AtomicReference<>();
 
     private volatile Chain stored;
+    private boolean failing;
 
     /** @param onStored hears of each chain once it is durable, on the writing thread */
     ChainFile(Path file, BlockStore store, Consumer<Chain> onStored) throws IOException {
@@ -98,11 +99,14 @@ final class ChainFile implements AutoCloseable {
             keepWhatIsForgottenBy(chain);
             DurableFiles.write(file, Frames.frame(FORMAT, CODEC.encode(chain)));
         } catch (IOException e) {
-            // A full or failing disk is reported by the imports that it stops.
-            LOG.debug("cannot store the chain", e);
+            if (!failing) {
+                LOG.warn("cannot store {}, and holds no new block until it can: {}", file, e.toString());
+            }
+            failing = true;
             waiting.compareAndSet(null, chain);
             return;
         }
+        failing = false;
         stored = chain;
         onStored.accept(chain);
     }

@@ -86,11 +86,11 @@ class BackupsIT {
         restoreAndStart(THREE);
         assertRefuseUntilHeard(THREE, TWO);
 
-        drain(TWO, false);
+        drainTheTwo(false);
         Block rival = fleet.publishBranch(ledger, first, 1);
         restart(TWO);
 
-        drain(TWO, true);
+        drainTheTwo(true);
         for (String replica : TWO) {
             UpFleet.eventually(() -> tipOf(replica).at("/error/code"), "epoch_regressed"::equals);
         }
@@ -126,12 +126,10 @@ class BackupsIT {
         }
     }
 
-    private void drain(List<String> replicas, boolean undo) throws IOException, InterruptedException {
+    private void drainTheTwo(boolean undo) throws IOException, InterruptedException {
         fleet.leader();
-        for (String replica : replicas) {
-            Launcher.Result result = fleet.run("drain", "--undo=" + undo, replica);
-            assertThat(result.status()).as(result.err()).isZero();
-        }
+        Launcher.Result result = fleet.run("drain", "--undo=" + undo, TWO.getFirst(), TWO.getLast());
+        assertThat(result.status()).as(result.err()).isZero();
     }
 
     /** Once the leader has heard those that run, it must still be waiting for the others, by name. */
