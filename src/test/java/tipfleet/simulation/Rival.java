@@ -9,16 +9,16 @@ enum Rival {
     SCHEDULED(),
     /** Cap the grants where the longest one ends, and log the tip for then. */
     NO_CUTS(handover(
-            "schedule(lastLeaseEnd() <= now ? now : now + lead, now);",
+            "schedule(lastLeaseEnd() <= now ? now : now + lead.nanos(), now);",
             "schedule(Math.max(now, lastLeaseEnd()), now);")),
     /** Revoke every lease, wait for all to acknowledge, commit, and grant again. */
     STOP_ACKNOWLEDGE_GO(
-            handover("schedule(lastLeaseEnd() <= now ? now : now + lead, now);", "schedule(now, now);"),
+            handover("schedule(lastLeaseEnd() <= now ? now : now + lead.nanos(), now);", "schedule(now, now);"),
             handover("time > now &&", ""),
             handover(
-                    "schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);",
+                    "schedule(Math.clamp(lastLeaseEnd(), now + lead.reserveNanos(), now + lead.nanos()), now);",
                     "owing.removeIf(member -> member.lease.end() <= now); switchAt = now;"),
-            handover("switchAt - reserve", "switchAt + 5 * MILLISECOND"),
+            handover("switchAt - lead.reserveNanos()", "switchAt + 5 * Timing.MILLISECOND"),
             handover("grants.beginEpoch();", "grants.capAt(now); grants.beginEpoch();"),
             new Edit(
                     "protocol.replica.Reads",
@@ -27,8 +27,8 @@ enum Rival {
             new Edit("protocol.replica.Reads", "lease.current() == null &&", "false &&")),
     /** Cut at F, but give everyone a full lease again and start over if someone is late. */
     ABORT(handover(
-            "lead = Math.max(lead, Math.min(USUAL_LONGEST_LEAD, 2 * lead)); schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);",
-            "resume(now); phase = Phase.CUTTING; schedule(now + lead, now);"));
+            "lead.lengthen(); schedule(Math.clamp(lastLeaseEnd(), now + lead.reserveNanos(), now + lead.nanos()), now);",
+            "resume(now); phase = Phase.CUTTING; schedule(now + lead.nanos(), now);"));
 
     @SuppressWarnings("ImmutableEnumChecker")
     final List<Edit> edits;

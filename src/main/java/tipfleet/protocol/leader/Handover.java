@@ -1,8 +1,5 @@
 package tipfleet.protocol.leader;
 
-import static tipfleet.protocol.Timing.MAX_HANDOVER_LEAD;
-import static tipfleet.protocol.Timing.MILLISECOND;
-
 import java.util.HashSet;
 import java.util.Set;
 import tipfleet.chain.Chain;
@@ -23,16 +20,6 @@ import tipfleet.protocol.log.Command;
  * delays the tip and nobody's reads. Once the tip is proposed, F stays: the entry may commit whatever this node sees.
  */
 final class Handover {
-    /** Covers the grants' way to the replicas, and a pause at either end. */
-    private static final long BASE_RESERVE = 15 * MILLISECOND;
-
-    /** What a message to one replica and its answer cost the leader, on a fast machine and on a slow or cold one. */
-    private static final long QUICKEST_EXCHANGE = 20_000;
-
-    private static final long SLOWEST_EXCHANGE = 300_000;
-
-    private static final long USUAL_LONGEST_LEAD = MAX_HANDOVER_LEAD / 2;
-
     private enum Phase {
         IDLE,
         CUTTING,
@@ -45,20 +32,13 @@ final class Handover {
     private final Fleet fleet;
     private final Grants grants;
     private final Effects effects;
+    private final HandoverLead lead = new HandoverLead();
     /** Those whose leases may run past {@link #switchAt}. No grant does, so between slides this set only shrinks. */
     private final Set<Member> owing = new HashSet<>();
 
     private Phase phase = Phase.IDLE;
     private long switchAt;
-    private long lead;
-    private long reserve;
-    private long proposedAt;
-    private long recentCommitNanos = 5 * MILLISECOND;
     private long slides;
-    private long cutAt = Timing.NEVER;
-
-    /** From a cut until nine in ten have acknowledged it. Until it has timed one, a leader assumes the worst. */
-    private long recentBroadcastNanos = Timing.NEVER;
 
     Handover(long term, Policy policy, Replay log, Fleet fleet, Grants grants, Effects effects) {
         this.term = term;
@@ -73,30 +53,20 @@ final class Handover {
     void advance(Registered next, long now) {
         if (phase == Phase.IDLE) {
             phase = Phase.CUTTING;
-            cutAt = now;
-            int members = fleet.members().size();
-            long broadcast = Math.clamp(recentBroadcastNanos, members * QUICKEST_EXCHANGE, members * SLOWEST_EXCHANGE);
-            reserve = Math.min(
-                    USUAL_LONGEST_LEAD,
-                    Math.min(USUAL_LONGEST_LEAD / 2, BASE_RESERVE + 2 * recentCommitNanos) + broadcast);
-            // The cuts must go out and their acknowledgements come in, or a slide adds to the load that delayed them.
-            lead = Math.min(MAX_HANDOVER_LEAD, reserve + Math.max(reserve, 3 * broadcast));
+            lead.begin(fleet.members().size(), now);
             // With no lease running, as in a fleet that only confirms, there is nothing to schedule.
-            schedule(lastLeaseEnd() <= now ? now : now + lead, now);
+            schedule(lastLeaseEnd() <= now ? now : now + lead.nanos(), now);
         } else if (now >= nextDeadline()) {
-            // Each slide costs a message to everyone, so they get longer.
             slides++;
-            lead = Math.max(lead, Math.min(USUAL_LONGEST_LEAD, 2 * lead));
-            schedule(Math.clamp(lastLeaseEnd(), now + reserve, now + lead), now);
+            lead.lengthen();
+            schedule(Math.clamp(lastLeaseEnd(), now + lead.reserveNanos(), now + lead.nanos()), now);
         }
-        if (cutAt <= now && owing.size() <= fleet.members().size() / 10) {
-            recentBroadcastNanos =
-                    fadingPeak(recentBroadcastNanos == Timing.NEVER ? 0 : recentBroadcastNanos, now - cutAt);
-            cutAt = Timing.NEVER;
+        if (owing.size() <= fleet.members().size() / 10) {
+            lead.mostAcknowledged(now);
         }
         if (phase == Phase.CUTTING && owing.isEmpty() && log.unknownLeasesEnd() <= switchAt) {
             phase = Phase.PROPOSED;
-            proposedAt = now;
+            lead.proposed(now);
             Chain chain = log.chain();
             effects.propose(
                     term,
@@ -117,7 +87,7 @@ final class Handover {
 
     /** The proposal has been applied. The caller tells the replicas if it moved the tip. */
     void decided(boolean moved, long now) {
-        recentCommitNanos = fadingPeak(recentCommitNanos, now - proposedAt);
+        lead.committed(now);
         if (moved) {
             grants.beginEpoch();
             phase = Phase.IDLE;
@@ -142,12 +112,7 @@ final class Handover {
 
     /** The last moment that leaves time to commit and to send the grants before the switch. */
     long nextDeadline() {
-        return phase == Phase.CUTTING ? switchAt - reserve : Timing.NEVER;
-    }
-
-    /** One slow step lengthens the next few handovers, and then is forgotten. */
-    private static long fadingPeak(long peak, long latest) {
-        return Math.max(latest, peak * 3 / 4);
+        return phase == Phase.CUTTING ? switchAt - lead.reserveNanos() : Timing.NEVER;
     }
 
     private void schedule(long time, long now) {
