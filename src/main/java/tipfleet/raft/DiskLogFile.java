@@ -69,10 +69,14 @@ public final class DiskLogFile implements LogFile {
     }
 
     @Override
-    public boolean isOriginal(String seal) throws IOException {
+    public boolean isCopy(@Nullable String seal) throws IOException {
+        return isBackdated() || (seal != null && !hasSeal(seal));
+    }
+
+    private boolean hasSeal(String seal) throws IOException {
         for (Seal present : Seal.beside(path)) {
             if (present.identity().equals(seal)) {
-                return !isBackdated();
+                return true;
             }
         }
         return false;

@@ -69,8 +69,7 @@ final class DurableLog {
         List<Change> changes = payloads.stream().skip(1).map(CODEC::decode).toList();
         changes.forEach(log::replay);
         log.intact = !changes.isEmpty() && !scan.damaged();
-        String seal = log.intact ? changes.getFirst().seal() : null;
-        log.copied = log.intact && (seal == null || !file.isOriginal(seal));
+        log.copied = log.intact && file.isCopy(changes.getFirst().seal());
         return log;
     }
 
@@ -89,7 +88,7 @@ final class DurableLog {
         return intact;
     }
 
-    /** True if the file is intact but is not known to be the one that this member wrote, so that it may be a backup. */
+    /** True if the file is intact but is not the one that this member wrote, so that it may be a backup. */
     boolean isCopied() {
         return copied;
     }

@@ -29,7 +29,7 @@ final class MemoryLogFile implements LogFile {
     }
 
     @Override
-    public boolean isOriginal(String seal) {
-        return true;
+    public boolean isCopy(String seal) {
+        return false;
     }
 }

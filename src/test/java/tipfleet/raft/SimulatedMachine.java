@@ -138,8 +138,8 @@ final class SimulatedMachine {
         }
 
         @Override
-        public boolean isOriginal(String seal) {
-            return !diskIsCopy;
+        public boolean isCopy(String seal) {
+            return diskIsCopy;
         }
 
         private void requireRoom() throws IOException {
