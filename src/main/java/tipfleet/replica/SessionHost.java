@@ -149,7 +149,7 @@ final class SessionHost {
 
         @Override
         public boolean hasFile(BlockInfo block) {
-            return store.hasUnsettled(block.hash());
+            return store.isUnsettled(block.hash());
         }
 
         @Override

@@ -95,11 +95,6 @@ public final class BlockStore implements AutoCloseable {
         return info(hash) != null;
     }
 
-    /** Never waits for the disk. */
-    public boolean hasUnsettled(Hash hash) {
-        return shelf.holdings().unsettled().containsKey(hash);
-    }
-
     /** Any stored block that is not known to be damaged. */
     public @Nullable BlockInfo info(Hash hash) {
         return files.isDamaged(hash) ? null : shelf.info(hash);
@@ -157,7 +152,7 @@ public final class BlockStore implements AutoCloseable {
 
     /** Lets the {@link Archive} find an unsettled block even after it has been discarded. */
     public void keepForExport(Hash hash) throws IOException {
-        if (hasUnsettled(hash)) {
+        if (isUnsettled(hash)) {
             files.keep(hash);
         }
     }

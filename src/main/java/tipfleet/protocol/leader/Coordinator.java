@@ -41,7 +41,7 @@ public final class Coordinator {
 
     /** Takes each committed command, in the log's order. */
     public void committed(Command command, long now) {
-        boolean wasInDoubt = log.state().inDoubt();
+        boolean doubted = leader != null && leader.doubtsLog();
         Outcome outcome = log.apply(command, now);
         if (election == null) {
             return;
@@ -52,7 +52,7 @@ public final class Coordinator {
         } else if (leader != null) {
             leader.committed(command, outcome, now);
             feeds.committed(term, command, outcome, log.chain(), leader.tipStartsIn(now));
-            if (wasInDoubt && !log.state().inDoubt()) {
+            if (doubted && !leader.doubtsLog()) {
                 feeds.announce(term);
             }
         } else if (log.state().term() == term) {
@@ -126,7 +126,7 @@ public final class Coordinator {
 
     /** A chain that is in doubt would misjudge blocks, and one added to it would hide what the replicas bring. */
     public void fromFeed(Outbox<ToFeed> link, FromFeed message) {
-        if (leader != null && !log.state().inDoubt()) {
+        if (leader != null && !leader.doubtsLog()) {
             switch (message) {
                 case FromFeed.Subscribe subscribe ->
                     feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), Timing.MAX_HANDOVER_LEAD);

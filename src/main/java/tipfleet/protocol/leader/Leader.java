@@ -177,6 +177,10 @@ final class Leader {
         return Math.max(0, grants.notBefore() - now);
     }
 
+    boolean doubtsLog() {
+        return rollCall.doubtsLog();
+    }
+
     Fleet fleet() {
         return fleet;
     }

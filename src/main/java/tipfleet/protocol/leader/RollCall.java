@@ -101,9 +101,14 @@ final class RollCall {
         adoptionsInFlight--;
     }
 
+    /** Whether the log is in doubt, or is about to be. */
+    boolean doubtsLog() {
+        return log.state().inDoubt() || adoptionsInFlight > 0;
+    }
+
     /** Whether the log's tip may be granted and moved. */
     boolean trustsLog() {
-        return !log.state().inDoubt() && adoptionsInFlight == 0 && missing() == 0;
+        return !doubtsLog() && missing() == 0;
     }
 
     Unheard unheard() {
