@@ -12,7 +12,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +35,7 @@ final class ChainFile implements AutoCloseable {
 
     private final Path file;
     private final BlockStore store;
-    private final Consumer<Chain> onStored;
+    private final Runnable onStored;
     private final ScheduledThreadPoolExecutor writer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("chain-file").factory(), new ThreadPoolExecutor.DiscardPolicy());
 
@@ -44,10 +43,10 @@ final class ChainFile implements AutoCloseable {
     private final AtomicReference<@Nullable Chain> waiting = new AtomicReference<>();
 
     private volatile Chain stored;
-    private boolean failing;
+    private volatile @Nullable String trouble;
 
-    /** @param onStored hears of each chain once it is durable, on the writing thread */
-    ChainFile(Path file, BlockStore store, Consumer<Chain> onStored) throws IOException {
+    /** @param onStored runs on the writing thread, each time that another chain is durable */
+    ChainFile(Path file, BlockStore store, Runnable onStored) throws IOException {
         this.file = file;
         this.store = store;
         this.onStored = onStored;
@@ -63,6 +62,12 @@ final class ChainFile implements AutoCloseable {
     /** @param forget gives the empty chain if the stored epoch is no higher than this */
     Chain recall(@Nullable Long forget) {
         return forget != null && stored.epoch() <= forget ? Chain.EMPTY : stored;
+    }
+
+    /** Why the last write failed, until one succeeds. No new block counts as held meanwhile. */
+    @Nullable
+    String trouble() {
+        return trouble;
     }
 
     /** Never blocks. */
@@ -99,16 +104,13 @@ final class ChainFile implements AutoCloseable {
             keepWhatIsForgottenBy(chain);
             DurableFiles.write(file, Frames.frame(FORMAT, CODEC.encode(chain)));
         } catch (IOException e) {
-            if (!failing) {
-                LOG.warn("cannot store {}, and holds no new block until it can: {}", file, e.toString());
-            }
-            failing = true;
+            trouble = "cannot store the chain: " + e;
             waiting.compareAndSet(null, chain);
             return;
         }
-        failing = false;
+        trouble = null;
         stored = chain;
-        onStored.accept(chain);
+        onStored.run();
     }
 
     /** If the fleet has gone on from an older tip, nothing else will know that these blocks were served. */

@@ -15,6 +15,7 @@ import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.chain.Settled;
 import tipfleet.chain.Sources;
+import tipfleet.ledger.Hash;
 import tipfleet.net.Network;
 import tipfleet.node.Lifecycle;
 import tipfleet.node.LowPriority;
@@ -29,6 +30,9 @@ import tipfleet.store.Inventory;
 final class Importer implements AutoCloseable {
     /** Timeouts and retries have no timers of their own; they are noticed by the next plan. */
     private static final long REPLAN_MILLIS = 500;
+
+    private static final String OTHER_FINAL_CHAIN = "its final blocks are of a history that the coordinator has lost;"
+            + " keep its data folder for `tipfleet export`, and start it on an empty one";
 
     /**
      * Where importing stands after a plan.
@@ -64,6 +68,7 @@ final class Importer implements AutoCloseable {
     }
 
     private final BlockStore store;
+    private final ChainFile chainFile;
     private final ImportPlan.Limits limits;
     private final Consumer<Progress> onProgress;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
@@ -73,20 +78,19 @@ final class Importer implements AutoCloseable {
     private final Merger merger;
 
     private volatile Chain chain = Chain.EMPTY;
-    private Chain remembered;
     private List<Settled> unapplied = List.of();
     private boolean planQueued;
 
     Importer(
             BlockStore store,
-            Chain remembered,
+            ChainFile chainFile,
             Relay relay,
             Network network,
             Stalls stalls,
             ImportPlan.Limits limits,
             Consumer<Progress> onProgress) {
         this.store = store;
-        this.remembered = remembered;
+        this.chainFile = chainFile;
         this.limits = limits;
         this.onProgress = onProgress;
         fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
@@ -109,8 +113,8 @@ final class Importer implements AutoCloseable {
         thenPlan(() -> {});
     }
 
-    void chainStored(Chain stored) {
-        thenPlan(() -> remembered = stored);
+    void chainStored() {
+        thenPlan(() -> {});
     }
 
     void sourcesChanged(Sources sources) {
@@ -149,8 +153,13 @@ final class Importer implements AutoCloseable {
                 unapplied,
                 Set.copyOf(inventory.unsettled()),
                 inventory.damaged(),
-                remembered);
+                chainFile.stored());
         ImportPlan plan = ImportPlan.of(planned, stock, limits);
+        if (hasOtherFinalChain(inventory, plan, planned)) {
+            merger.offer(List.of());
+            onProgress.accept(new Progress(planned, null, stock.applied(), plan.retainedBytes(), 0, OTHER_FINAL_CHAIN));
+            return;
+        }
         unapplied = plan.unapplied();
         if (stock.applied() == 0) {
             nameOrigin(planned);
@@ -169,7 +178,11 @@ final class Importer implements AutoCloseable {
         }
 
         String trouble = Stream.of(
-                        discardTrouble, fetcher.trouble(), merger.trouble(), readsLog ? peerLog.trouble() : null)
+                        discardTrouble,
+                        chainFile.trouble(),
+                        fetcher.trouble(),
+                        merger.trouble(),
+                        readsLog ? peerLog.trouble() : null)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -180,6 +193,21 @@ final class Importer implements AutoCloseable {
                 plan.retainedBytes(),
                 stock.owed().size(),
                 trouble));
+    }
+
+    /** That takes a coordinator that lost tips and went another way without this replica. A merge cannot be undone. */
+    private static boolean hasOtherFinalChain(Inventory inventory, ImportPlan plan, Chain chain) {
+        BlockInfo lastFinal = inventory.lastFinal();
+        Chain.Root root = chain.root();
+        if (lastFinal == null || root == null || inventory.settledCount() > chain.settledCount()) {
+            return false;
+        }
+        Hash expected = plan.unapplied().stream()
+                .filter(entry -> !entry.abandoned())
+                .map(entry -> entry.block().parent())
+                .findFirst()
+                .orElse(plan.logGap() ? lastFinal.hash() : root.hash());
+        return !expected.equals(lastFinal.hash());
     }
 
     /** The first block's parent is the chain's root until something settles, and then the first entry's parent. */
@@ -209,7 +237,11 @@ final class Importer implements AutoCloseable {
             return plan.discard();
         }
         Stock mended = new Stock(
-                inventory.settledCount(), unapplied, Set.copyOf(inventory.damagedUnsettled()), List.of(), remembered);
+                inventory.settledCount(),
+                unapplied,
+                Set.copyOf(inventory.damagedUnsettled()),
+                List.of(),
+                chainFile.stored());
         return Stream.concat(plan.discard().stream(), ImportPlan.of(planned, mended, limits).discard().stream())
                 .toList();
     }

@@ -56,8 +56,8 @@ public final class Replica implements AutoCloseable {
         CompletableFuture<Importer> importing = new CompletableFuture<>();
         store = parts.add(
                 BlockStore.open(data.path(), settings.store(), () -> importing.thenAccept(Importer::storeDamaged)));
-        chainFile = parts.add(new ChainFile(
-                data.resolve("chain"), store, chain -> importing.thenAccept(each -> each.chainStored(chain))));
+        chainFile = parts.add(
+                new ChainFile(data.resolve("chain"), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
         this.warmUp = warmUp;
 
@@ -69,8 +69,8 @@ public final class Replica implements AutoCloseable {
         }
         relay = parts.add(Relay.start(
                 network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
-        importer = parts.add(new Importer(
-                store, chainFile.stored(), relay, network, stalls, settings.retention(), this::progressed));
+        importer = parts.add(
+                new Importer(store, chainFile, relay, network, stalls, settings.retention(), this::progressed));
 
         EventLoop control = loops.control().next();
         Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());

@@ -129,6 +129,7 @@ public final class BlockStore implements AutoCloseable {
                 .collect(Collectors.partitioningBy(block -> files.isDamaged(block.hash())));
         return new Inventory(
                 holdings.progress().count(),
+                holdings.progress().topBlock(),
                 Objects.requireNonNull(byDamage.get(false)),
                 damaged(),
                 Objects.requireNonNull(byDamage.get(true)),

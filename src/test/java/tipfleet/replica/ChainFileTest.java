@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ import tipfleet.store.Stores;
 
 class ChainFileTest {
     private final Resources open = new Resources();
-    private final AtomicReference<Chain> durable = new AtomicReference<>();
     private final GrowingChain chain = new GrowingChain(16);
 
     @TempDir
@@ -57,11 +55,13 @@ class ChainFileTest {
         chain.add(null);
         ChainFile chainFile = open(file);
         chainFile.store(chain.get());
-        await().during(Duration.ofMillis(100)).until(() -> durable.get() == null);
+        await().atMost(Duration.ofMinutes(1)).until(() -> chainFile.trouble() != null);
+        assertThat(chainFile.stored()).isEqualTo(Chain.EMPTY);
 
         Files.createDirectory(file.getParent());
 
-        awaitDurable(chain.get());
+        awaitStored(chainFile, chain.get());
+        assertThat(chainFile.trouble()).isNull();
         assertThat(open(file).stored()).isEqualTo(chain.get());
     }
 
@@ -77,7 +77,7 @@ class ChainFileTest {
 
         for (Chain next : new Chain[] {chain.get(), anotherWay.get()}) {
             chainFile.store(next);
-            awaitDurable(next);
+            awaitStored(chainFile, next);
         }
         store.discard(served.hash());
 
@@ -86,10 +86,10 @@ class ChainFileTest {
     }
 
     private ChainFile open(Path file) throws IOException {
-        return open.add(new ChainFile(file, store, durable::set));
+        return open.add(new ChainFile(file, store, () -> {}));
     }
 
-    private void awaitDurable(Chain expected) {
-        await().atMost(Duration.ofMinutes(1)).until(() -> expected.equals(durable.get()));
+    private static void awaitStored(ChainFile file, Chain expected) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> expected.equals(file.stored()));
     }
 }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.blockfile.RandomBlocks;
 import tipfleet.chain.BlockInfo;
-import tipfleet.chain.Chain;
 import tipfleet.chain.GrowingChain;
 import tipfleet.ledger.Block;
 import tipfleet.net.ApiClient;
@@ -77,6 +76,22 @@ class DroppedBlockTest {
     }
 
     @Test
+    void aReplicaThatSettledABlockWhichTheFleetHasLostStepsOutAndKeepsItsFiles() throws IOException {
+        Stores.addAndSettle(store, first, false);
+        GrowingChain anotherWay = new GrowingChain(1);
+        anotherWay.offer(dropped);
+        anotherWay.serve(anotherWay.add(dropped, 2));
+        AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
+
+        startImporter(progress).chainChanged(anotherWay.get());
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().trouble() != null);
+
+        assertThat(progress.get().trouble()).contains("history that the coordinator has lost");
+        assertThat(progress.get().holdings()).isNull();
+        assertThat(store.path(served.hash())).exists();
+    }
+
+    @Test
     void aReplicaThatIsCatchingUpVouchesOnlyForSettledBlocks() throws Exception {
         Stores.addAndSettle(store, first, false);
         ApiServer server = open.add(ApiServer.bind(network, 0));
@@ -102,8 +117,9 @@ class DroppedBlockTest {
         open.add(() -> Transport.stop(loops));
         Relay relay =
                 open.add(Relay.start(network, 0, loops.next(), new FetcherTest.NoFiles(), new PrometheusRegistry()));
+        ChainFile chainFile = open.add(new ChainFile(data.resolve("chain"), store, () -> {}));
         Importer importer = open.add(new Importer(
-                store, Chain.EMPTY, relay, network, new Stalls(null), ImportPlan.Limits.DEFAULT, progress::set));
+                store, chainFile, relay, network, new Stalls(null), ImportPlan.Limits.DEFAULT, progress::set));
         importer.start();
         return importer;
     }
