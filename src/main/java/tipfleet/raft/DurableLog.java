@@ -148,9 +148,9 @@ final class DurableLog {
         entries.clear();
         entries.addAll(image.entries());
         needsRewrite = true;
+        copied = false;
         sync();
         intact = true;
-        copied = false;
     }
 
     /** Makes a changed term or vote durable. A new term and the vote in it thus cost one sync, not two. */
@@ -163,8 +163,7 @@ final class DurableLog {
     void sync() throws IOException {
         long start = nanos.getAsLong();
         if (needsRewrite) {
-            file.replace(seal ->
-                    Frames.frame(FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, seal, doubt))));
+            file.replace(this::whole);
         } else if (termChanged || entriesChanged) {
             List<Entry> added = entries.stream()
                     .filter(entry -> entry.position().index() > syncedIndex)
@@ -179,6 +178,12 @@ final class DurableLog {
         syncedIndex = end().index();
         System.arraycopy(recentSyncNanos, 0, recentSyncNanos, 1, recentSyncNanos.length - 1);
         recentSyncNanos[0] = nanos.getAsLong() - start;
+    }
+
+    /** A copy may have to store a term before its recovery has ended, and must still be known as a copy after that. */
+    private byte[] whole(String seal) {
+        return Frames.frame(
+                FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, copied ? "" : seal, doubt)));
     }
 
     /** The quickest of the last few syncs: long only if the disk is slow time after time. */

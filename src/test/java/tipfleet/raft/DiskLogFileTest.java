@@ -50,12 +50,16 @@ class DiskLogFileTest {
                 "touch -d '2 seconds ago' backup/raft.log && cp -p backup/raft.log data",
                 "rm data/*.seal"
             })
-    void aRestoredFileIsACopyUntilItIsWrittenAnew(String restore) throws Exception {
+    void aRestoredFileIsACopyUntilItsRecoveryEnds(String restore) throws Exception {
         shell(restore);
 
         DurableLog restored = open("data");
         assertThat(restored.isIntact()).isTrue();
         assertThat(restored.isCopied()).isTrue();
+
+        restored.setTerm(2, null);
+        restored.syncTerm();
+        assertThat(open("data").isCopied()).isTrue();
 
         restored.reset(3, null, 3, restored.image());
         assertThat(open("data").isCopied()).isFalse();
