@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.net.Transport;
+import tipfleet.node.DescriptorTable;
 import tipfleet.node.Resources;
 import tipfleet.node.SetupException;
 import tipfleet.record.RecordWriter;
@@ -89,6 +90,7 @@ public final class LoadRun implements AutoCloseable {
         while (records.size() < threads) {
             records.add(recording == null ? null : resources.add(recording.newWriter()));
         }
+        DescriptorTable.grow();
         EventLoopGroup loops = Transport.eventLoops("load", threads);
         resources.add(() -> Transport.stop(loops));
         var random = new SplittableRandom(settings.seed());

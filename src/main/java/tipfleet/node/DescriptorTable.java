@@ -10,7 +10,7 @@ import java.lang.invoke.MethodHandle;
  * Linux doubles a process's table of descriptors when it is full, and the thread that needs the next one sleeps about
  * 20 ms meanwhile. That is the event loop, just when a backlog makes clients open more connections.
  */
-final class DescriptorTable {
+public final class DescriptorTable {
     private static final int SIZE = 16_384;
     private static final int STANDARD_ERROR = 2;
     private static final int F_DUPFD = 0;
@@ -21,7 +21,7 @@ final class DescriptorTable {
     private DescriptorTable() {}
 
     /** Grows the table now, by taking a high descriptor for a moment. Under a lower limit, it does nothing. */
-    static void grow() {
+    public static void grow() {
         try {
             int high = (int) FCNTL.invokeExact(STANDARD_ERROR, F_DUPFD, SIZE - 1);
             int _ = (int) CLOSE.invokeExact(high);
