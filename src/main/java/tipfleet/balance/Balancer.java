@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class Balancer {
     private static final long PROBE_EVERY_MICROS = 50_000;
     private static final long SILENCE_MICROS = 1_000_000;
+
+    /** A new connection finds a healed network sooner than an old one, which has been backing off. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
     private static final int MAX_CONNECTIONS = 1024;
     private static final long DESCRIPTORS =
             ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
@@ -27,6 +31,7 @@ public final class Balancer {
     private final Owner owner;
     private final int balancers;
     private final Exchanges exchanges;
+    private final Exchanges probes;
     private final RandomGenerator random;
     private final List<Target> rotation = new ArrayList<>();
     private List<Target> targets = List.of();
@@ -42,6 +47,7 @@ public final class Balancer {
         this.balancers = balancers;
         this.random = random;
         exchanges = new Exchanges(slowAfter, timeout);
+        probes = new Exchanges(slowAfter, PROBE_TIMEOUT);
     }
 
     /** New replicas join once they pass a health check. Those that are left out finish what they have begun. */
@@ -116,13 +122,14 @@ public final class Balancer {
      */
     public void sweep(long nowMicros) {
         exchanges.sweep(nowMicros);
+        probes.sweep(nowMicros);
         for (Target target : targets) {
             boolean unknown = !target.inRotation || nowMicros - target.heardMicros > SILENCE_MICROS;
             boolean due = unknown ? nowMicros - target.probedMicros >= PROBE_EVERY_MICROS : target.doubted;
             if (due && !target.probing) {
                 target.probing = true;
                 target.probedMicros = nowMicros;
-                exchanges.send(new Probe(target, nowMicros));
+                probes.send(new Probe(target, nowMicros));
             }
         }
     }

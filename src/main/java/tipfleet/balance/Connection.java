@@ -43,7 +43,7 @@ final class Connection extends ByteToMessageDecoder {
         if (exchange.equals(current)) {
             current = null;
             close();
-            exchange.end(Exchange.Failure.TIMED_OUT, nowMicros);
+            fail(exchange, Exchange.Failure.TIMED_OUT, nowMicros);
         }
     }
 
@@ -102,7 +102,12 @@ final class Connection extends ByteToMessageDecoder {
         Exchange exchange = current;
         current = null;
         if (exchange != null) {
-            exchange.end(Exchange.Failure.CONNECTION_FAILED, owner.nowMicros());
+            fail(exchange, Exchange.Failure.CONNECTION_FAILED, owner.nowMicros());
         }
+    }
+
+    private void fail(Exchange exchange, Exchange.Failure reason, long nowMicros) {
+        target.closeIdle();
+        exchange.end(reason, nowMicros);
     }
 }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Response {
     private static final int MAX_HEAD_BYTES = 2048;
 
-    /** A page has up to 16 MiB of data and one transaction more, in hex. */
-    private static final int MAX_BODY_BYTES = 64 << 20;
+    /** A page has up to 32 MiB of data, in hex. */
+    private static final int MAX_BODY_BYTES = 65 << 20;
 
     private static final String VERSION = "HTTP/1.1 ";
     private static final String END_OF_HEAD = "\r\n\r\n";

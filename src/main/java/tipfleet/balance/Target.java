@@ -76,7 +76,15 @@ public final class Target {
     /** Closes each connection as soon as it is idle. */
     void retire() {
         retired = true;
-        idle.forEach(Connection::close);
+        closeIdle();
+    }
+
+    /** A machine that has lost power closes nothing, and each dead connection would fail one more exchange. */
+    void closeIdle() {
+        for (Connection connection = idle.poll(); connection != null; connection = idle.poll()) {
+            open.remove(connection);
+            connection.close();
+        }
     }
 
     boolean isRetired() {

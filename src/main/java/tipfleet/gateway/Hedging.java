@@ -8,7 +8,7 @@ package tipfleet.gateway;
  */
 final class Hedging {
     static final long SHORTEST_DELAY_MICROS = 2_000;
-    static final int MEDIANS_UNTIL_LATE = 3;
+    static final int MEDIANS_UNTIL_LATE = 2;
 
     /** Hedges add at most one attempt to this many requests. */
     static final int REQUESTS_FOR_A_HEDGE = 5;

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.gateway.ScriptedReplica.Mood;
+import tipfleet.node.Resources;
 import tipfleet.query.Wire;
 
 class GatewayTest {
@@ -114,6 +115,24 @@ class GatewayTest {
 
         first.mood = Mood.ANSWERING;
         awaitReady(2);
+    }
+
+    @Test
+    void connectionsToAMachineThatFellSilentAreAllGivenUpAtOnce() throws IOException {
+        gateway.setReplicas(List.of(first.address()));
+        awaitReady(1);
+        first.mood = Mood.WORKING;
+        try (Resources clients = new Resources()) {
+            for (int i = 0; i < 100; i++) {
+                clients.add(new Wire(gateway.port())).send(TIP);
+            }
+            soon().until(() -> first.queries.get() >= 100);
+            first.answerKept();
+        }
+
+        first.mood = Mood.PAUSED;
+
+        soon().until(() -> first.connections.size() <= 1);
     }
 
     @Test

@@ -13,6 +13,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.balance.ReplicaAddress;
@@ -37,6 +39,9 @@ final class ScriptedReplica implements AutoCloseable {
     final AtomicInteger healthChecks = new AtomicInteger();
     final List<Channel> streams = new CopyOnWriteArrayList<>();
     volatile Mood mood = Mood.ANSWERING;
+
+    /** Connections that have carried a request, and that the other side has not closed. */
+    final Set<Channel> connections = ConcurrentHashMap.newKeySet();
 
     private final List<Channel> kept = new CopyOnWriteArrayList<>();
     private final EventLoopGroup loop = Transport.eventLoops("scripted-replica", 1);
@@ -79,6 +84,9 @@ final class ScriptedReplica implements AutoCloseable {
     private void serve(Channel channel, String target) {
         boolean healthCheck = target.equals("/health/ready");
         (healthCheck ? healthChecks : queries).incrementAndGet();
+        if (connections.add(channel)) {
+            channel.closeFuture().addListener(_ -> connections.remove(channel));
+        }
         Mood now = mood;
         switch (healthCheck && now != Mood.UNREADY && now != Mood.PAUSED ? Mood.ANSWERING : now) {
             case ANSWERING -> answer(channel, target);
