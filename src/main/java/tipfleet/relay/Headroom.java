@@ -25,13 +25,13 @@ final class Headroom {
     /** Well within a quota's usual period of 100 ms, and enough to make up for a late timer. */
     private static final long MAX_CREDIT_NANOS = Duration.ofMillis(16).toNanos();
 
+    private final Credit credit;
     private long stallNanos;
     private long gapAtStallNanos;
-    private long paidUntilNanos;
 
     Headroom(long nowNanos) {
         stallNanos = nowNanos;
-        paidUntilNanos = nowNanos;
+        credit = new Credit(MAX_CREDIT_NANOS, 0, nowNanos);
     }
 
     void stalled(long nowNanos) {
@@ -42,11 +42,10 @@ final class Headroom {
     /** Whether a live chunk may be asked for now, when this many are missing. If so, it is counted. */
     boolean tryAsk(int missingChunks, long nowNanos) {
         long gapNanos = Math.min(gapNanos(nowNanos), BACKLOG_NANOS / missingChunks);
-        long creditNanos = Math.min(nowNanos - paidUntilNanos, MAX_CREDIT_NANOS);
-        if (creditNanos < gapNanos) {
+        if (credit.balanceNanos(nowNanos) < gapNanos) {
             return false;
         }
-        paidUntilNanos = nowNanos - creditNanos + gapNanos;
+        credit.spend(gapNanos, nowNanos);
         return true;
     }
 

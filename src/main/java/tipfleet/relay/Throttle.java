@@ -11,19 +11,18 @@ final class Throttle {
     private static final long MAX_CREDIT_NANOS = 5_000_000;
     private static final long MAX_DEBT_NANOS = 50_000_000;
 
-    private long paidUntilNanos;
+    private final Credit credit;
 
     Throttle(long nowNanos) {
-        paidUntilNanos = nowNanos;
+        credit = new Credit(MAX_CREDIT_NANOS, MAX_DEBT_NANOS, nowNanos);
     }
 
     void charge(int bytes, long nowNanos) {
-        long debtNanos = Math.max(paidUntilNanos - nowNanos, -MAX_CREDIT_NANOS);
-        paidUntilNanos = nowNanos + Math.min(debtNanos + bytes * 1_000_000_000L / BYTES_PER_SECOND, MAX_DEBT_NANOS);
+        credit.spend(bytes * 1_000_000_000L / BYTES_PER_SECOND, nowNanos);
     }
 
     /** How long the next old chunk must wait. */
     long waitNanos(long nowNanos) {
-        return Math.max(0, paidUntilNanos - nowNanos);
+        return Math.max(0, -credit.balanceNanos(nowNanos));
     }
 }

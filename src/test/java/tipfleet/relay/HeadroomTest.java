@@ -28,10 +28,10 @@ class HeadroomTest {
     }
 
     @Test
-    void aLongBacklogGetsThroughInTime() {
+    void theBurstOfASixDeepForkIsPacedLessThanItsBlocksWouldBeAlone() {
         stall(100);
 
-        assertThat(nanosToAskFor(20 * CHUNKS)).isLessThanOrEqualTo(Headroom.BACKLOG_NANOS);
+        assertThat(nanosToAskFor(7 * CHUNKS)).isCloseTo(3_800_000_000L, withinPercentage(5));
     }
 
     @Test
@@ -51,7 +51,7 @@ class HeadroomTest {
     private long nanosToAskFor(int chunks) {
         long startNanos = nowNanos;
         for (int asked = 0; asked < chunks; asked++) {
-            while (!headroom.tryAsk(chunks, nowNanos)) {
+            while (!headroom.tryAsk(chunks - asked, nowNanos)) {
                 nowNanos += TICK_NANOS;
             }
         }
