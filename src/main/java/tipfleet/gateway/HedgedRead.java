@@ -57,7 +57,6 @@ final class HedgedRead extends Errand {
         if (target != null && upstream.hedging.tryHedge()) {
             upstream.metrics.hedges.inc();
             ask(target, nowMicros);
-            hedge(nowMicros);
         }
     }
 

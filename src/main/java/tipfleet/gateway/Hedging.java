@@ -11,7 +11,7 @@ final class Hedging {
     static final int MEDIANS_UNTIL_LATE = 2;
 
     /** Hedges add at most one attempt to this many requests. */
-    static final int REQUESTS_FOR_A_HEDGE = 3;
+    static final int REQUESTS_FOR_A_HEDGE = 5;
 
     /** Stalls come in bursts, since every replica receives a block at the same time. */
     static final int MAX_SAVED_HEDGES = 2_000;
