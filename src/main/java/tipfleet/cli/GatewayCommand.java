@@ -6,6 +6,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +16,7 @@ import tipfleet.gateway.GatewaySettings;
 import tipfleet.gateway.ListWatch;
 import tipfleet.node.Lifecycle;
 import tipfleet.node.Resources;
+import tipfleet.replica.Priorities;
 
 @Command(
         name = "gateway",
@@ -22,6 +25,7 @@ import tipfleet.node.Resources;
             "It keeps no state, so run as many as the traffic needs. It follows changes to --urls-file."
         })
 final class GatewayCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayCommand.class);
     private static final long LIST_POLL_SECONDS = 1;
 
     @Mixin
@@ -53,9 +57,11 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        Priorities.lowerCompiler();
         int loops = threads == null ? Runtime.getRuntime().availableProcessors() : threads;
         var settings = new GatewaySettings(host, port, loops, connections, drainTime);
         var list = new ListWatch(replicas::read);
+        int listed = list.current().size();
         Lifecycle.run(() -> {
             Resources open = new Resources();
             Gateway gateway = open.add(new Gateway(settings, list.current()));
@@ -64,6 +70,7 @@ final class GatewayCommand implements Callable<Integer> {
             open.add(watcher::shutdownNow);
             Runnable poll = Lifecycle.orCrash(() -> list.poll().ifPresent(gateway::setReplicas));
             watcher.scheduleWithFixedDelay(poll, LIST_POLL_SECONDS, LIST_POLL_SECONDS, TimeUnit.SECONDS);
+            LOG.info("listening at http://{}:{}, for {} replicas", host, gateway.port(), listed);
             return open;
         });
         return 0;

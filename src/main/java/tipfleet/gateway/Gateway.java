@@ -5,8 +5,6 @@ import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.balance.ReplicaAddress;
 import tipfleet.net.Transport;
 import tipfleet.query.QueryServer;
@@ -14,8 +12,6 @@ import tipfleet.rpc.JsonRpc;
 
 /** A running gateway: a replica's query port, with an {@link Upstream} for each event loop in place of snapshots. */
 public final class Gateway implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-
     private final GatewaySettings settings;
     private final List<Upstream> upstreams = new CopyOnWriteArrayList<>();
     private final EventLoopGroup loops;
@@ -39,7 +35,6 @@ public final class Gateway implements AutoCloseable {
             Transport.stop(loops);
             throw e;
         }
-        LOG.debug("listening on {}:{}, for {} replicas", settings.host(), port(), replicas.size());
     }
 
     /** The port in use, which matters when the settings asked for any. */

@@ -100,7 +100,8 @@ final class Responses {
     /** A replica's response, whose header lines give its length unless it is a stream's. */
     void relayed(ByteBuf out, Request request, Status status, String headers, ByteBuf body) {
         metrics.responded(request.route(), status);
-        out.writeBytes(status.line).writeCharSequence(headers, ISO_8859_1);
+        // In bulk: Netty writes characters one at a time.
+        out.writeBytes(status.line).writeBytes(headers.getBytes(ISO_8859_1));
         if (request.last()) {
             out.writeBytes(CLOSE);
         }
