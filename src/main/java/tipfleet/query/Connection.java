@@ -18,7 +18,7 @@ final class Connection {
     private enum State {
         /** Nothing stops the next request. */
         FREE,
-        /** The gate is deciding. */
+        /** The gate is deciding, or the connection is parked in a {@link Crowd}. */
         SUSPENDED,
         /** A worker or another replica has the oldest request. */
         WORKING,
@@ -79,12 +79,21 @@ final class Connection {
         state = State.SUSPENDED;
     }
 
+    /** Suspends it if a request for a tip would be answered now. Health checks and streams are never held back. */
+    boolean trySuspend() {
+        boolean suspends = state == State.FREE && !surplus && stream == null && outbox.isEmpty() && inbox.nextIsGated();
+        if (suspends) {
+            state = State.SUSPENDED;
+        }
+        return suspends;
+    }
+
     /** The requests that a decision asked for now may be applied to. */
     int queued() {
         return inbox.size();
     }
 
-    /** Ends {@link #suspend}, with the gate's decision for the oldest {@code count} requests. */
+    /** Ends a suspension, with a decision for the oldest {@code count} requests. */
     void resume(Answerer decided, int count) {
         if (state == State.SUSPENDED) {
             state = State.FREE;

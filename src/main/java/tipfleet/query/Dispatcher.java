@@ -26,7 +26,10 @@ final class Dispatcher {
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Rounds rounds;
-    private final Runnable endRound;
+    private final Crowd<Connection> crowd;
+    private final Runnable endRound = this::endRound;
+    private final Runnable attend = this::attend;
+    private boolean attendScheduled;
     private long heldBytes;
     private boolean stopping;
 
@@ -36,7 +39,11 @@ final class Dispatcher {
         this.backend = backends.create(loop, responder);
         stopped.thenRun(backend::release);
         this.rounds = new Rounds(service.limits.queueDelay(), System::nanoTime);
-        this.endRound = rounds::end;
+        Answerer overloaded = responder.refusing(Refusals.OVERLOADED);
+        this.crowd = new Crowd<>(
+                System::nanoTime,
+                parked -> parked.resume(backend, 0),
+                parked -> parked.resume(overloaded, parked.queued()));
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
         long tickNanos = Math.min(TICK_NANOS, service.limits.stallTimeout().toNanos() / 2);
@@ -77,9 +84,32 @@ final class Dispatcher {
         }
         if (rounds.refusesNext()) {
             connection.shed();
-        } else {
-            connection.serve();
+            return;
         }
+        if (crowd.parksNext() && connection.trySuspend()) {
+            crowd.park(connection);
+        }
+        connection.serve();
+    }
+
+    private void endRound() {
+        rounds.end();
+        crowd.endRound();
+        scheduleAttending();
+    }
+
+    /** A scheduled task waits for the loop's next look at the sockets. An ordinary one would keep the loop from it. */
+    private void scheduleAttending() {
+        if (crowd.hasParked() && !attendScheduled) {
+            attendScheduled = true;
+            loop.schedule(attend, 1, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void attend() {
+        attendScheduled = false;
+        crowd.attend();
+        scheduleAttending();
     }
 
     /**

@@ -28,6 +28,10 @@ final class Inbox {
         }
     }
 
+    boolean nextIsGated() {
+        return !queue.isEmpty() && queue.element().route() instanceof Route.Gated;
+    }
+
     Request take() {
         Request request = queue.remove();
         queuedBytes -= request.weightBytes();

@@ -20,7 +20,7 @@ public record QueryLimits(
         Duration stallTimeout,
         Duration queueDelay) {
     public static final QueryLimits DEFAULT = new QueryLimits(
-            5_000, 256 << 10, 64L << 20, Duration.ofSeconds(75), Duration.ofSeconds(10), Duration.ofMillis(50));
+            10_000, 256 << 10, 64L << 20, Duration.ofSeconds(75), Duration.ofSeconds(10), Duration.ofMillis(50));
 
     public QueryLimits {
         if (connections < 1 || bodyBytes < 1 || bufferedBytes < bodyBytes) {

@@ -11,11 +11,13 @@ import java.util.function.LongSupplier;
  * Several strikes are overload. A pause, however long, is only one.
  *
  * <p>A refusal still costs a read and a write, about half of an answer, so refusing every late request would leave
- * little time for answers. Refusals therefore get a fixed share of the time, and the rest are answered late.
+ * little time for answers. Refusals therefore get a fixed share of the time, and the rest are answered late,
+ * unless that would be over a second late.
  */
 final class Rounds {
     private static final int STRIKES_BEFORE_REFUSING = 4;
     private static final int REFUSING_PERCENT = 5;
+    private static final long LATEST_ANSWER_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final long delayNanos;
     private final LongSupplier clock;
@@ -50,7 +52,7 @@ final class Rounds {
         }
         refusing = strikes == STRIKES_BEFORE_REFUSING
                 && waitedNanos > delayNanos
-                && refusingNanos * 100 < waitedNanos * REFUSING_PERCENT;
+                && (refusingNanos * 100 < waitedNanos * REFUSING_PERCENT || waitedNanos > LATEST_ANSWER_NANOS);
         return refusing;
     }
 

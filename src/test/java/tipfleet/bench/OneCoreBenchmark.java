@@ -40,7 +40,8 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     enum Part {
         RATES,
         COLD,
-        WAITS
+        WAITS,
+        OVERLOAD
     }
 
     @Option(names = "--postgres", required = true, description = "The folder of PostgreSQL's programs.")
@@ -61,11 +62,11 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     @Option(
             names = "--parts",
             split = ",",
-            description = "RATES and COLD with the ledger still, WAITS while importing.")
+            description = "RATES and COLD with the ledger still, WAITS and OVERLOAD while importing.")
     private Set<Part> parts = Set.of(Part.values());
 
     @Option(names = "--rates", split = ",", description = "The rates of the standard mix in WAITS, in order.")
-    private List<Integer> rates = List.of(450, 10_000, 20_000, 100_000);
+    private List<Integer> rates = List.of(450, 10_000, 20_000);
 
     @Option(names = "--seconds", description = "The time at each of those rates.")
     private int seconds = 30;
@@ -97,7 +98,7 @@ public final class OneCoreBenchmark implements Callable<Integer> {
             if (parts.contains(Part.RATES) || parts.contains(Part.COLD)) {
                 besidePostgres(rig, data);
             }
-            return !parts.contains(Part.WAITS)
+            return !(parts.contains(Part.WAITS) || parts.contains(Part.OVERLOAD))
                             || waits(
                                     rig,
                                     data,
@@ -143,14 +144,15 @@ public final class OneCoreBenchmark implements Callable<Integer> {
         Duration time = Duration.ofSeconds(seconds);
         try (Publisher _ =
                         Publisher.start(LEDGER, feed, Publisher.ENDLESS, new PublishLog(meter::notePublished, null));
-                FollowedLedger ledger =
-                        FollowedLedger.of(urls, time.plusSeconds(10).multipliedBy(rates.size() + 1))) {
+                FollowedLedger ledger = FollowedLedger.of(
+                        urls,
+                        time.plusSeconds(10).multipliedBy(rates.size() + 1).plus(Overload.LONGEST))) {
             Path mix = rig.wrk().paths("mix", () -> data.mixed(Dataset.Keys.ZIPF));
             rig.wrk().rate(rig.replica().url(), mix, seconds);
             System.out.printf(
                     "importing, highest rate of the standard mix: %,.0f/s%n",
                     rig.wrk().rate(rig.replica().url(), mix, 10));
-            for (int rate : rates) {
+            for (int rate : parts.contains(Part.WAITS) ? rates : List.<Integer>of()) {
                 double busyBefore = rig.querySeconds();
                 long startNanos = System.nanoTime();
                 Report report =
@@ -175,6 +177,9 @@ public final class OneCoreBenchmark implements Callable<Integer> {
                         whole.forkLag().maxMillis(),
                         rig.anonymousMebibytes(),
                         100 * busy);
+            }
+            if (parts.contains(Part.OVERLOAD)) {
+                new Overload(rig, meter, ledger, mix).run();
             }
         }
         System.out.println("every answer right: " + (meter.everyAnswerRight() ? "yes" : "NO"));

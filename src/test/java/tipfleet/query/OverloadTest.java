@@ -77,6 +77,14 @@ class OverloadTest {
         assertThat(refused).hasSizeBetween(1, 50);
     }
 
+    @Test
+    void turnsThatWouldBeOverASecondLateAreAllRefused() {
+        List<Integer> refused = refusedInRound(1000, _ -> Duration.ofMillis(5), Duration.ofMillis(1));
+
+        assertThat(1000 - refused.size()).as("answers, at 5 ms each").isBetween(180, 200);
+        assertThat(refused).endsWith(997, 998, 999);
+    }
+
     private List<Integer> refusedInRound(int turns, IntFunction<Duration> answering, Duration refusing) {
         List<Integer> refused = new ArrayList<>();
         for (int turn = 0; turn < turns; turn++) {
