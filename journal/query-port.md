@@ -37,6 +37,13 @@ Two holes were found by reading, not by tests:
 `FrontDoorIT` runs a real replica with a 160 MB heap against 3,000 connections that send bodies and headers without end,
 or never read.
 
+## One port for replicas and gateways
+
+A gateway needs the same order, limits and stop, so each loop has a `Backend`: the gate and the snapshots, or a `Forwarder`. A second HTTP
+server would have had to find the holes above again. A forwarder may reply before it returns, while earlier answers are still in the
+turn's buffer, so that reply joins the buffer and is not written by itself. We wrote code to escape control characters in a forwarded
+target, and deleted it when the test showed that Netty rejects them all.
+
 ## Cursors
 
 A cursor is the last item's height, block hash and index. It has check bytes because every other mistake in it has a
@@ -55,6 +62,6 @@ of its time on it ([now a twentieth](overload.md)). (The first rule counted long
 pipelining clients showed that rounds can grow for 11 s before the third begins.) Everything else is answered late, and the connection limit bounds how late. The figures are in
 [docs/one-core.md](../docs/one-core.md).
 
-This misses the target. Against an open-loop client at 100,000/s the replica kept its lease and its imports, but only
+That missed the target, until [a lasting crowd was parked](overload.md). Against an open-loop client at 100,000/s the replica kept its lease and its imports, but only
 48% of its best rate reached the client in time, and most requests timed out there.
 Shedding that much has to happen in the balancer, with a small limit on connections to each replica.
