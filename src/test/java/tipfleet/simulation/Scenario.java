@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tipfleet.chain.BlockInfo;
 import tipfleet.protocol.ReadMode;
@@ -82,6 +83,9 @@ final class Scenario {
         world.raft.hostile = true;
         World.ImportTime usual = world.importTime;
         world.importTime = (replica, block) -> scheduler.millis(5, scheduler.chance(0.05) ? 1_500 : 60);
+        LongSupplier usualWrite = world.chainWriteTime;
+        int slowestWrite = scheduler.pick(List.of(30, 500));
+        world.chainWriteTime = () -> scheduler.millis(1, slowestWrite);
         repeat(scheduler.pick(List.of(100, 300, 800)) * MILLISECOND, end, this::publish);
         repeat(scheduler.pick(List.of(200, 500, 1_200)) * MILLISECOND, end, () -> {
             long length = scheduler.millis(0, scheduler.pick(List.of(100, 1_200, 4_000)));
@@ -91,6 +95,7 @@ final class Scenario {
         scheduler.runFor(CHAOS);
         world.raft.hostile = false;
         world.importTime = usual;
+        world.chainWriteTime = usualWrite;
     }
 
     private void publish() {
