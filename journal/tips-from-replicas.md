@@ -53,7 +53,7 @@ replicas stay away after an outage. Absent replicas are logged as gone meanwhile
 the log therefore keeps the fleet's size since the last tip.
 
 If half the fleet is as ignorant as the log, the older tip is still served until a better replica is heard. The chain file is written behind the tip, so a power loss of every replica on top of all this can lose the last
-one. Syncing it first would put a disk write in every handover.
+one. Syncing it first would put a disk write in every handover. [A later change](restored-logs.md) took up both.
 
 ## A second loss, found in review
 
