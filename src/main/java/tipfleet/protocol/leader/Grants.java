@@ -103,6 +103,13 @@ final class Grants {
         });
     }
 
+    /** Ends the round without answering its renewals, and without starting the next. */
+    void abandonRound(long confirmedRound) {
+        if (confirmedRound >= round) {
+            inRound.clear();
+        }
+    }
+
     /** Tells a replica of a change without being asked, if it has had a renewal confirmed in this term. */
     void push(Member member, long now) {
         send(member, log.eventsSince(member.chainVersion), now);

@@ -94,7 +94,11 @@ final class Leader {
     }
 
     void roundConfirmed(long round, long now) {
-        grants.roundConfirmed(round, now);
+        if (rollCall.trustsLog()) {
+            grants.roundConfirmed(round, now);
+        } else {
+            grants.abandonRound(round);
+        }
     }
 
     void committed(Command command, Outcome outcome, long now) {
@@ -121,10 +125,10 @@ final class Leader {
                 }
             }
             case Command.Drain drain -> {
-                if (drain.drained() && outcome instanceof Outcome.Applied) {
-                    rollCall.accountFor(drain.replica());
+                if (outcome instanceof Outcome.Applied) {
+                    rollCall.drainChanged(drain.replica());
+                    drainChanged(fleet.find(drain.replica()), now);
                 }
-                drainChanged(fleet.find(drain.replica()), now);
             }
             default -> {}
         }

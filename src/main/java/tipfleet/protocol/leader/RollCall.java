@@ -50,7 +50,9 @@ final class RollCall {
     /** Of the roster, and neither heard nor drained. */
     private final Set<String> absent = new TreeSet<>();
 
+    /** For each replica that has been heard, its {@link Memory#held}. */
     private final Map<String, List<Hash>> heldBy = new HashMap<>();
+
     private boolean vouchedFor;
     private int adoptionsInFlight;
     private Chain lastProposed = Chain.EMPTY;
@@ -80,11 +82,13 @@ final class RollCall {
         accountFor(replica);
     }
 
-    /** The replica has been heard, or the operator has given up on it. */
-    void accountFor(String replica) {
-        accountedFor.add(replica);
-        known.add(replica);
-        absent.remove(replica);
+    /** Draining gives up on a replica. While a doubt lasts, that can be taken back. */
+    void drainChanged(String replica) {
+        if (log.state().isDrained(replica)) {
+            accountFor(replica);
+        } else if (doubtsLog() && !heldBy.containsKey(replica)) {
+            absent.add(replica);
+        }
     }
 
     /** Ends a doubt, if nobody is left to hear. */
@@ -122,6 +126,12 @@ final class RollCall {
         }
         int needed = Math.min(fleet, most + blank.size());
         return vouchedFor ? 0 : Math.clamp(needed - accountedFor.size(), 0, absent.size());
+    }
+
+    private void accountFor(String replica) {
+        accountedFor.add(replica);
+        known.add(replica);
+        absent.remove(replica);
     }
 
     private void adopt(Chain chain, boolean provisional) {

@@ -82,7 +82,7 @@ public final class ReplicatedState {
             case Command.AdoptChain adoption -> adoption.term() == term ? adopt(adoption) : new Outcome.Ignored();
             case Command.ChangeRoster batch ->
                 applyIf(batch.term() == term, () -> batch.changes().forEach(change -> put(change.entry())));
-            case Command.Drain drain -> applyIf(inDoubt || roster.containsKey(drain.replica()), () -> drain(drain));
+            case Command.Drain drain -> applyIf(mayApply(drain), () -> drain(drain));
         };
     }
 
@@ -179,6 +179,10 @@ public final class ReplicatedState {
     }
 
     /** A log that is in doubt may have lost the replica's joining. */
+    private boolean mayApply(Command.Drain drain) {
+        return roster.containsKey(drain.replica()) || (inDoubt && drain.drained());
+    }
+
     private void drain(Command.Drain drain) {
         if (!roster.containsKey(drain.replica())) {
             put(new RosterEntry(drain.replica(), 0, ReadMode.LEASE, ReplicaState.GONE));
