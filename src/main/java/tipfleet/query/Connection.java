@@ -109,7 +109,7 @@ final class Connection {
 
     /** Sends a part of the deferred response. */
     void push(Consumer<ByteBuf> part) {
-        outbox.send(part);
+        send(part);
         account();
     }
 
@@ -118,7 +118,7 @@ final class Connection {
         if (state == State.WORKING) {
             state = State.FREE;
             cancelWork = null;
-            outbox.send(response);
+            send(response);
             serve();
         }
     }
@@ -148,7 +148,7 @@ final class Connection {
         if (open != null) {
             state = State.FREE;
             giveUpWork();
-            outbox.send(out -> open.end(out, Refusals.STOPPING));
+            send(out -> open.end(out, Refusals.STOPPING));
         } else if (inbox.isEmpty() && (state == State.FREE || state == State.ENDED) && outbox.isEmpty()) {
             channel.close();
         }
@@ -220,10 +220,8 @@ final class Connection {
     private void serve(Answerer decided, int decidedCount) {
         try {
             answerWhileSocketKeepsUp(decided, decidedCount);
-        } catch (RuntimeException e) {
-            // The other connections of this round must still get their turns.
-            dispatcher.service.failed(e);
-            drop("internal_error");
+        } catch (RuntimeException | OutOfMemoryError e) {
+            abort(e);
         }
         if (state == State.FREE && outbox.isEmpty() && inbox.isEnding() && stream == null) {
             end();
@@ -235,11 +233,33 @@ final class Connection {
     private void answerWhileSocketKeepsUp(Answerer decided, int decidedCount) {
         while (state == State.FREE && outbox.isEmpty() && !inbox.isEmpty()) {
             ByteBuf out = outbox.newBuffer();
-            while (state == State.FREE && !inbox.isEmpty() && out.readableBytes() < BATCH_BYTES) {
-                respond(decidedCount-- > 0 ? decided : dispatcher.backend, out);
+            try {
+                while (state == State.FREE && !inbox.isEmpty() && out.readableBytes() < BATCH_BYTES) {
+                    respond(decidedCount-- > 0 ? decided : dispatcher.backend, out);
+                }
+            } catch (RuntimeException | OutOfMemoryError e) {
+                out.release();
+                throw e;
             }
             outbox.send(out);
         }
+    }
+
+    private void send(Consumer<ByteBuf> response) {
+        try {
+            outbox.send(response);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            abort(e);
+        }
+    }
+
+    /**
+     * After a bug, or a lack of direct memory. The client would take the next response for the missing one, and Netty
+     * would only log the failure, leaving the other connections of the same task without their turns.
+     */
+    private void abort(Throwable cause) {
+        dispatcher.service.failed(cause);
+        drop("internal_error");
     }
 
     private void respond(Answerer answerer, ByteBuf out) {

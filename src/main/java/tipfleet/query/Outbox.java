@@ -19,14 +19,19 @@ final class Outbox {
         this.taken = taken;
     }
 
-    /** A buffer that must be given to {@link #send(ByteBuf)}. */
+    /** A buffer that must be given to {@link #send(ByteBuf)}, or released. */
     ByteBuf newBuffer() {
         return channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
     }
 
     void send(Consumer<ByteBuf> response) {
         ByteBuf out = newBuffer();
-        response.accept(out);
+        try {
+            response.accept(out);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            out.release();
+            throw e;
+        }
         send(out);
     }
 

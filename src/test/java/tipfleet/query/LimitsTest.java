@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tipfleet.query.ManualGate.Mode;
 import tipfleet.query.TipGate.Admitted;
 import tipfleet.query.Wire.Response;
 import tipfleet.rpc.JsonRpc;
@@ -154,6 +157,23 @@ class LimitsTest {
         }
     }
 
+    /** If the connection went on, the next answer would be taken for the missing one. */
+    @ParameterizedTest
+    @EnumSource(names = {"LEASE", "HOLD"})
+    void aResponseThatCannotBeWrittenEndsItsConnectionAndNoOther(Mode mode) throws Exception {
+        try (TestServer replica = new TestServer(TestServer.PATIENT, new OutOfMemory())) {
+            replica.gate.mode = mode;
+            Wire client = replica.connect().send(post("/rpc", "{}") + request("GET", "/v1/tip"));
+            if (mode == Mode.HOLD) {
+                replica.gate.nextCall().accept(ManualGate.CUT_OFF);
+                replica.gate.mode = Mode.LEASE;
+            }
+
+            assertThat(client.readAll()).isEmpty();
+            assertThat(replica.get("/v1/tip").status()).isEqualTo(200);
+        }
+    }
+
     private static Response only(TestServer replica, String request) throws IOException {
         List<Response> responses = replica.connect().send(request).readAll();
         assertThat(responses).hasSize(1);
@@ -168,6 +188,19 @@ class LimitsTest {
             } catch (IOException closed) {
                 return bytes;
             }
+        }
+    }
+
+    /** Its answer fails on a worker, and its refusal on the loop, as it would with no direct memory left. */
+    private static final class OutOfMemory implements RpcHandler {
+        @Override
+        public Reply answer(byte[] body, Admitted admitted) {
+            throw new IllegalStateException("planted");
+        }
+
+        @Override
+        public byte[] refuse(byte[] body, String message) {
+            throw new OutOfMemoryError("planted");
         }
     }
 
