@@ -26,12 +26,23 @@ public final class DiskLogFile implements LogFile {
     private static final Duration WRITE_TO_RENAME = Duration.ofSeconds(1);
 
     private final Path path;
+    private final Replacer replacer;
 
     /** Outlives a failed replacement, so that retries on a full disk do not pile seals up. */
     private @Nullable Seal nextSeal;
 
+    /** Acts like {@link DurableFiles#write}. */
+    interface Replacer {
+        void write(Path file, byte[] content) throws IOException;
+    }
+
     public DiskLogFile(Path path) {
+        this(path, DurableFiles::write);
+    }
+
+    DiskLogFile(Path path, Replacer replacer) {
         this.path = path.toAbsolutePath();
+        this.replacer = replacer;
     }
 
     @Override
@@ -56,10 +67,14 @@ public final class DiskLogFile implements LogFile {
     @Override
     public void replace(Function<String, byte[]> content) throws IOException {
         long start = System.nanoTime();
-        Seal seal = nextSeal == null ? Seal.create(path) : nextSeal;
+        Seal seal = nextSeal == null || Files.notExists(nextSeal.path()) ? Seal.create(path) : nextSeal;
         nextSeal = seal;
-        DurableFiles.write(path, content.apply(seal.identity()));
+        byte[] bytes = content.apply(seal.identity());
+        replacer.write(path, bytes);
         nextSeal = null;
+        if (isBackdated()) {
+            rewriteFirstByte(bytes);
+        }
         for (Seal old : Seal.beside(path)) {
             if (!old.equals(seal)) {
                 Files.delete(old.path());
@@ -86,6 +101,14 @@ public final class DiskLogFile implements LogFile {
     private boolean isBackdated() throws IOException {
         Instant changed = ((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant();
         return Files.getLastModifiedTime(path).toInstant().plus(WRITE_TO_RENAME).isBefore(changed);
+    }
+
+    /** A slow sync has parted the write from the rename. Another write sets both times again, by the kernel's clock. */
+    private void rewriteFirstByte(byte[] content) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, WRITE)) {
+            channel.write(ByteBuffer.wrap(content, 0, 1));
+            channel.force(true);
+        }
     }
 
     private void warnIfSlow(long startNanos) {

@@ -1,15 +1,19 @@
 package tipfleet.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.node.DurableFiles;
 
 /** A log must know whether it is the file that its node wrote, however a backup was put in its place. */
 class DiskLogFileTest {
@@ -74,8 +78,36 @@ class DiskLogFileTest {
         assertThat(open("data").isCopied()).isTrue();
     }
 
+    @Test
+    void aRewriteWithASlowSyncIsNoCopy() throws IOException {
+        DurableLog slow = open("data", (file, content) -> {
+            DurableFiles.write(file, content);
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(5)));
+        });
+
+        slow.reset(3, null, 0, LogImage.EMPTY);
+
+        assertThat(open("data").term()).isEqualTo(3);
+        assertThat(open("data").isCopied()).isFalse();
+    }
+
+    @Test
+    void aFailedRewriteCanBeRetriedAfterItsLeftoversWereDeleted() throws Exception {
+        shell("mkdir -p data/raft.log.tmp/obstacle");
+        assertThatIOException().isThrownBy(() -> log.reset(3, null, 0, LogImage.EMPTY));
+        shell("rm -r data/raft.log.*");
+
+        log.reset(3, null, 0, LogImage.EMPTY);
+
+        assertThat(open("data").isCopied()).isFalse();
+    }
+
     private DurableLog open(String data) throws IOException {
-        return DurableLog.open(new DiskLogFile(folder.resolve(data).resolve("raft.log")), () -> 0);
+        return open(data, DurableFiles::write);
+    }
+
+    private DurableLog open(String data, DiskLogFile.Replacer replacer) throws IOException {
+        return DurableLog.open(new DiskLogFile(folder.resolve(data).resolve("raft.log"), replacer), () -> 0);
     }
 
     private void shell(String script) throws IOException, InterruptedException {
