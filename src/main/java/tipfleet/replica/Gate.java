@@ -110,7 +110,8 @@ final class Gate implements TipGate {
 
     /** Returns a new pin of the tip's snapshot, or null if the store cannot give it. */
     private @Nullable Admitted pin(Tip tip) {
-        if (latest == null || latest.tip().epoch() != tip.epoch()) {
+        // The epoch alone will not do: a coordinator that has lost tips gives their epochs to other blocks.
+        if (latest == null || !latest.tip().equals(tip)) {
             releaseLatest();
             Snapshot snapshot = store.pin(tip.block().hash(), tip.finalHeight());
             latest = snapshot == null ? null : new Admitted(tip, snapshot);

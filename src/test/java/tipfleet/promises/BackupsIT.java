@@ -101,6 +101,28 @@ class BackupsIT {
         assertThat(Http.JSON.readTree(fleet.export(lost.hash()).out())).isEqualTo(lost.json());
     }
 
+    /** They were only paused, so they still have the snapshot of their last tip, whose epoch now names another block. */
+    @Test
+    void replicasThatRanOnNeverAnswerFromALostTipThatHadTheSameEpoch() throws Exception {
+        backUp(coordinators);
+        THREE.forEach(fleet::kill);
+        assertServe(TWO, fleet.publishBranch(ledger, first, 1));
+        for (String replica : TWO) {
+            fleet.pause(replica);
+        }
+        restoreAndStart(THREE, TWO);
+        assertRefuseUntilHeard(THREE, TWO);
+        drainTheTwo(false);
+        Block rival = fleet.publishBranch(ledger, first, 1);
+
+        for (String replica : TWO) {
+            fleet.resume(replica);
+        }
+        drainTheTwo(true);
+
+        assertServe(fleet.ids("replica"), rival);
+    }
+
     private void backUp(List<String> nodes) throws IOException, InterruptedException {
         for (String node : nodes) {
             fleet.pause(node);
@@ -109,9 +131,13 @@ class BackupsIT {
         }
     }
 
-    /** Kills everything, puts the backups back, and starts all but the other replicas. */
     private void restoreAndStart(List<String> replicas) throws IOException, InterruptedException {
-        fleet.ids().forEach(fleet::kill);
+        restoreAndStart(replicas, List.of());
+    }
+
+    /** Kills all but the spared, puts the backups back, and starts all but the other replicas. */
+    private void restoreAndStart(List<String> replicas, List<String> spared) throws IOException, InterruptedException {
+        fleet.ids().stream().filter(node -> !spared.contains(node)).forEach(fleet::kill);
         for (Map.Entry<String, Path> backup : backups.entrySet()) {
             fleet.restoreData(backup.getKey(), backup.getValue());
         }

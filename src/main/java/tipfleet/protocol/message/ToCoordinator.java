@@ -44,7 +44,7 @@ public sealed interface ToCoordinator {
      * What a replica has heard from earlier leaders, in case this one's log has lost it.
      *
      * @param mark that of its copy of the chain
-     * @param inContact whether it had a grant less than a lease ago
+     * @param inContact whether a renewal that it sent less than a lease ago was granted
      * @param blank whether it has heard no chain yet, as on an empty disk
      * @param newerChain the newest that it ever heard, if that has gone further than the leader announced
      * @param held the blocks that it has and that are newer than that chain's tip; any may have become the tip since

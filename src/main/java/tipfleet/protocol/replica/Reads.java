@@ -44,6 +44,11 @@ final class Reads {
         }
     }
 
+    /** The next tip may be of another history, in which the one granted last did not come before it. */
+    void forgetTip() {
+        grantedTip = null;
+    }
+
     void endLeaseBy(long until, long now) {
         lease.shorten(until, now);
     }

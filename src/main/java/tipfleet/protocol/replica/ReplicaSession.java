@@ -51,6 +51,9 @@ public final class ReplicaSession {
     private @Nullable LeaderContact leader;
     private long leaderSeenAt = Timing.LONG_AGO;
     private long grantedAt = Timing.LONG_AGO;
+    /** When the last renewal that a grant answered was sent. The grant itself may have waited out a long pause. */
+    private long confirmedAt = Timing.LONG_AGO;
+
     private long sent;
     private long sentAt;
     private long answered;
@@ -175,6 +178,7 @@ public final class ReplicaSession {
             return;
         }
         grantedAt = now;
+        confirmedAt = grant.renewal().sentAt();
         leaderSeenAt = now;
         answered = grant.renewal().number();
         nameInUse = false;
@@ -203,6 +207,9 @@ public final class ReplicaSession {
         Chain updated = update.applyTo(chain);
         if (updated.equals(chain)) {
             return;
+        }
+        if (update instanceof ChainUpdate.Copy) {
+            reads.forgetTip();
         }
         chain = updated;
         tipOrder = chain.tipOrder();
@@ -243,10 +250,11 @@ public final class ReplicaSession {
                 .filter(hash -> newestHeard.branch(hash).stream()
                         .allMatch(entry -> entry.served() || effects.hasFile(entry.block())))
                 .toList();
+        boolean inContact = now - confirmedAt < CUT_OFF_AFTER;
         return new ToCoordinator.Hello(
                 self,
                 readMode,
-                new ToCoordinator.Memory(chain.mark(), !isCutOff(now), newestHeard.version() == 0, newer, held));
+                new ToCoordinator.Memory(chain.mark(), inContact, newestHeard.version() == 0, newer, held));
     }
 
     private @Nullable Refusal refusal(long now) {

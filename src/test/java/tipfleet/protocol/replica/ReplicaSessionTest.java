@@ -26,10 +26,10 @@ import tipfleet.protocol.replica.Confirmation.Refusal;
 class ReplicaSessionTest implements SessionEffects {
     private static final long AHEAD = 3_600 * SECOND;
 
-    private final GrowingChain chain = new GrowingChain(16);
     private final List<Renewal> renewals = new ArrayList<>();
     private final List<Confirmation> decisions = new ArrayList<>();
     private final List<Chain> chains = new ArrayList<>();
+    private GrowingChain chain = new GrowingChain(16);
     private ReplicaSession session;
     private ReadPermit permit;
     private long storedEpoch;
@@ -127,6 +127,42 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     @Test
+    void aGrantThatWaitedOutAPauseDoesNotVouchForTheNextLeader() {
+        start(ReadMode.LEASE, 0);
+        grant(1, renewals.getLast());
+        announce(2);
+        assertThat(renewals.getLast().hello().memory().inContact()).isTrue();
+
+        Renewal beforePause = renewals.getLast();
+        now += 60 * SECOND;
+        grant(2, beforePause);
+        announce(3);
+
+        assertThat(renewals.getLast().hello().memory().inContact()).isFalse();
+    }
+
+    @Test
+    void aTipOfALostHistoryIsNotTakenForTheOutgoingOne() {
+        start(ReadMode.LEASE, 0);
+        chain.serve(chain.add(chain.get().tip().block()));
+        session.holdingsChanged(new Holdings(0, 3, List.of(3L), true, 0), now);
+        grant(1, renewals.getLast());
+        assertThat(permit.tip().epoch()).isEqualTo(2);
+
+        // The same ledger, of which the restored coordinator makes a later block its second tip.
+        chain = new GrowingChain(16);
+        BlockInfo second = chain.serve(chain.add(chain.serve(chain.add(null)), 2));
+        chain.serve(chain.add(second));
+        runFor(5 * SECOND);
+        session.holdingsChanged(new Holdings(0, 6, List.of(6L), true, 0), now);
+        announce(2);
+        grant(2, renewals.getLast(), now + AHEAD + 100 * MILLISECOND);
+
+        assertThat(permit.tip()).isEqualTo(chain.get().tip());
+        assertThat(permit.covers(now)).isFalse();
+    }
+
+    @Test
     void damagedStoreEndsTheLeaseAtOnce() {
         start(ReadMode.LEASE, 0);
         grant(1, renewals.getLast());
@@ -156,8 +192,12 @@ class ReplicaSessionTest implements SessionEffects {
                 term, now + AHEAD, chain.get().epoch(), chain.get().headOrder()));
     }
 
-    /** Answers a renewal that reached the leader in no time. */
     private void grant(long term, Renewal renewal) {
+        grant(term, renewal, Timing.LONG_AGO);
+    }
+
+    /** Answers a renewal that reached the leader in no time. */
+    private void grant(long term, Renewal renewal, long handoverAt) {
         long arrivedAt = renewal.sentAt() + AHEAD;
         receive(new ToReplica.Grant(
                 term,
@@ -166,8 +206,8 @@ class ReplicaSessionTest implements SessionEffects {
                 new ToReplica.Receipt(renewal.number(), renewal.sentAt(), arrivedAt),
                 ReplicaState.SERVING,
                 chain.get().epoch(),
-                Timing.LONG_AGO,
-                false,
+                handoverAt,
+                handoverAt > arrivedAt,
                 arrivedAt + Timing.LEASE,
                 false,
                 chain.get().version(),
