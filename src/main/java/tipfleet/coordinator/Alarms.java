@@ -89,7 +89,8 @@ final class Alarms {
         return (unheard.inDoubt() ? "the log may be from a backup, so " : "")
                 + "nothing is served until %d more of the replicas have been heard, since they may know a later tip. Absent: %s."
                         .formatted(unheard.count(), String.join(", ", who))
-                + " Start them, or `tipfleet drain` those that are gone for good";
+                + " Start them, or `tipfleet drain` those that are gone for good"
+                + (unheard.inDoubt() ? ", even if they were drained before" : "");
     }
 
     private static String explain(FleetStatus.Wait wait) {

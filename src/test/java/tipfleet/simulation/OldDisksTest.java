@@ -127,6 +127,30 @@ class OldDisksTest {
     }
 
     @Test
+    void aDrainInTheBackupExcusesNobodySinceItMayHaveBeenUndone() {
+        start(5, ReadMode.LEASE, 1);
+        List<Runnable> undos =
+                world.replicas.subList(3, 5).stream().map(faults::drain).toList();
+        world.scheduler.runFor(SECOND);
+        backup = world.raft.log.size();
+        List<Runnable> away = kill(0, 3);
+        undos.forEach(Runnable::run);
+        BlockInfo last = world.publish(3).getLast();
+        List<Runnable> lastHolders = kill(3, 5);
+
+        restoreCoordinators(true);
+        away.forEach(Runnable::run);
+        assertWaitsFor(2, "replica-3", "replica-4");
+
+        lastHolders.getFirst().run();
+        faults.drain(world.replicas.get(4));
+        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 10 * SECOND))
+                .isTrue();
+        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
+        world.check();
+    }
+
+    @Test
     void replicasThatJoinedAfterTheBackupAreWaitedForUntilTheyAreDrained() {
         world = new World(Setup.of(5, ReadMode.LEASE), new Scheduler(1, false));
         faults = new Faults(world);

@@ -21,7 +21,7 @@ import tipfleet.protocol.message.ToCoordinator.Memory;
  *
  * <p>That, or Raft's word that most logs are copies, puts the log <em>in doubt</em>. Then every replica must be heard,
  * since any two may have carried the tip on alone: those of the roster, gone or not, and as many more as the adopted
- * chain counts.
+ * chain counts. A drain from an earlier term excuses none of them, as the log may have lost its undoing.
  *
  * <p>Without such a sign, waiting for all would turn each dead replica into an outage. Disks go back only across a
  * restart, which outlasts a lease, so one replica that was in contact until just now vouches for the log, and an ordinary
@@ -50,6 +50,9 @@ final class RollCall {
     /** Of the roster, and neither heard nor drained. */
     private final Set<String> absent = new TreeSet<>();
 
+    /** Those, and any unheard whose drain was made before this term or has been undone. */
+    private final Set<String> absentInDoubt = new TreeSet<>();
+
     /** For each replica that has been heard, its {@link Memory#held}. */
     private final Map<String, List<Hash>> heldBy = new HashMap<>();
 
@@ -67,6 +70,7 @@ final class RollCall {
         most = fleet - holdersOfAnyTip + 1;
         log.state().roster().stream().map(RosterEntry::id).forEach(known::add);
         known.stream().filter(replica -> !log.state().isDrained(replica)).forEach(absent::add);
+        absentInDoubt.addAll(known);
     }
 
     void heard(String replica, Memory memory) {
@@ -82,12 +86,12 @@ final class RollCall {
         accountFor(replica);
     }
 
-    /** Draining gives up on a replica. While a doubt lasts, that can be taken back. */
+    /** Draining gives up on a replica. Undoing that matters only to a doubt: it must not stop a fleet that serves. */
     void drainChanged(String replica) {
         if (log.state().isDrained(replica)) {
             accountFor(replica);
-        } else if (doubtsLog() && !heldBy.containsKey(replica)) {
-            absent.add(replica);
+        } else if (!heldBy.containsKey(replica)) {
+            absentInDoubt.add(replica);
         }
     }
 
@@ -116,13 +120,15 @@ final class RollCall {
     }
 
     Unheard unheard() {
-        return new Unheard(missing(), log.state().inDoubt(), missing() == 0 ? List.of() : List.copyOf(absent));
+        boolean inDoubt = log.state().inDoubt();
+        return new Unheard(
+                missing(), inDoubt, missing() == 0 ? List.of() : List.copyOf(inDoubt ? absentInDoubt : absent));
     }
 
     /** How many more replicas must be accounted for. */
     private int missing() {
         if (log.state().inDoubt()) {
-            return absent.size() + Math.max(0, log.chain().replicas() - known.size());
+            return absentInDoubt.size() + Math.max(0, log.chain().replicas() - known.size());
         }
         int needed = Math.min(fleet, most + blank.size());
         return vouchedFor ? 0 : Math.clamp(needed - accountedFor.size(), 0, absent.size());
@@ -132,6 +138,7 @@ final class RollCall {
         accountedFor.add(replica);
         known.add(replica);
         absent.remove(replica);
+        absentInDoubt.remove(replica);
     }
 
     private void adopt(Chain chain, boolean provisional) {

@@ -42,6 +42,6 @@ public sealed interface Command {
     /** A replica that stops serving may have a lease that runs for {@code leaseLeftNanos} after the proposal. */
     record RosterChange(RosterEntry entry, long leaseLeftNanos) {}
 
-    /** Keeps a replica from serving, also after it restarts, or lets it serve again. No roll call waits for it. */
+    /** Keeps a replica from serving, also after it restarts, or lets it serve again. */
     record Drain(String replica, boolean drained) implements Command {}
 }

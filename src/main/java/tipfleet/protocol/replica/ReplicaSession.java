@@ -100,6 +100,7 @@ public final class ReplicaSession {
             switch (message) {
                 case ToReplica.Announce announce -> {
                     leader.announced(announce, link, now);
+                    nameInUse = false;
                     nextRenewalAt = now;
                 }
                 case ToReplica.Grant grant -> granted(leader, grant, now);

@@ -163,6 +163,18 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     @Test
+    void aNameThatHasBeenFreedIsNotBlamedWhileTheLeaderGrantsNothing() {
+        start(ReadMode.LEASE, 0);
+        receive(new ToReplica.NameInUse(1));
+        session.confirm(decisions::add, now);
+
+        announce(1);
+        session.confirm(decisions::add, now);
+
+        assertThat(decisions).containsExactly(Refusal.NAME_IN_USE, Refusal.CUT_OFF);
+    }
+
+    @Test
     void damagedStoreEndsTheLeaseAtOnce() {
         start(ReadMode.LEASE, 0);
         grant(1, renewals.getLast());
