@@ -18,6 +18,8 @@ died. That was wrong for most restores: a copied file is not the file that the n
 | **An empty seal that never changes**, made anew at each rewrite | Chosen. A log whose modification time was set back counts too, for tools that skip the unchanged seal |
 | A second file with the log's length | It would also catch a plain `cp` of a very recent log alone, but adds a write to every commit |
 | Replicas remember each other's names | Quadratic traffic when thousands join. The chain carries a count instead |
+| The file's time of birth in place of its time of change | It would let `chown -R` pass, but also `cp -a` of a recent backup over the folder, which leaves the same traces |
+| A file renamed at each commit | It would tell those two apart, but a backup of a running node would often meet a file that has vanished |
 | The feed as a witness | Reads cannot wait for it, so it would help only if heard in time, and the assumption would stay |
 
 The sign must reach a leader that never restarted. We thought of a marker entry in the log, but a follower cannot append one without
@@ -40,12 +42,13 @@ with the ledger unreachable. So the promises state it, and the simulation's chec
 - The feed was held back only once an adoption had committed. A block registered behind it would have hidden a better chain.
 - A copy that stored a peer's fencing term got a good seal before it had recovered.
 - A replica that had merged blocks of a lost history ended at every start. It now stays out and says why.
+- [The third review](review.md#third-review) found more. `RestoreTrial` stops every replica and drains none, so it could not have.
 
 ## Evidence
 
 | Check | Result |
 | --- | --- |
-| `scripts/simulate restores 100000`, `seeds 100000` | No violation in either |
+| `scripts/simulate restores 100000`, `seeds 100000` | No violation in either, when run again after the third review |
 | Four planted bugs, 1,000 restores each | Caught in 8 (a copy is trusted), 6 (newcomers are not awaited), 177 (no presumption) and 364 (reporting before storing) |
 | A rolling upgrade from 0.1.0, back, and again, with three coordinators and a retired replica | 15,974 answers, none older than one before, and at most 70 ms between two. With one coordinator, 2.8 s |
 | `tipfleet chaos --power-loss --seed 7 --duration 4m` | No violation, and no power loss made a log look copied |

@@ -92,8 +92,45 @@ every table. It now opens the base alone.
 | A MicroRaft handover always ends, so proposals go on if the heir never stands. | `TransferLeadershipTask`, after the 0.8 tag, fails it after ten heartbeat periods. | Yes |
 | Tables are opened after the base is, so a query can meet a failure to open one. | `version_builder.cc` opens 16 at most. | Yes |
 
+## Third review
+
+A third reader took what had come since 0.1.0: [restored logs](restored-logs.md), and the query port's split and [overload control](overload.md).
+There were two ways to a wrong answer after a restore. Every fix has a test that failed without it.
+
+| What went wrong | Fix | Test |
+| --- | --- | --- |
+| **A replica answered from a lost tip.** It ran on, paused or cut off, while restored coordinators went another way without it. Its gate kept the last snapshot by epoch, and the new history used that epoch again. This was in 0.1.0 too; the simulation has no gate. | The gate compares whole tips. | `BackupsIT` |
+| **A drain in the backup excused a replica**, though it had been undone since and that replica had carried the tip on. The final check found it. | In doubt, only drains under the present leader count. Retired replicas must be drained again. | `OldDisksTest` |
+| A replica could take its lost tip for the outgoing one of a handover. | A whole copy of the chain makes it forget that tip. | `ReplicaSessionTest` |
+| A grant that had lain in a paused replica's socket let it vouch for the next leader's log. | Contact counts from the renewal's sending. | `ReplicaSessionTest` |
+| Each quorum round started the next, so a busy leader went on granting after its log fell in doubt. | The round is abandoned. | `RollCallTest` |
+| `drain --undo` did not bring back the wait for a replica, and for a misspelt name it added one to wait for. | Both mended. | `RollCallTest` |
+| A restarted replica said `name_in_use` for as long as the leader waited for others. | An announcement clears it. | `ReplicaSessionTest` |
+| A rewrite whose sync took over a second made the log look backdated. | It is written to once more. | `DiskLogFileTest`, and a run with `strace` delaying each sync |
+| A seal that was deleted after a failed rewrite failed every later one. | Another is made. | `DiskLogFileTest` |
+| **A response that failed to render left its connection open**, if it was deferred or direct memory had run out. A pipelining client would have taken the next answer for it. Its buffer leaked. | The connection ends. | `LimitsTest` |
+
+Netty was read at 4.2.7, and systemd for its `StateDirectory`.
+
+| Assumption | Source | Holds |
+| --- | --- | --- |
+| A task runs only after every ready socket has been read, and a scheduled one only after the next look at them. | `SingleThreadIoEventLoop.run`; `runAllTasks` takes scheduled tasks once, at its start | Yes |
+| A failure in a task reaches the connection's handler. | `safeExecute` only logs it | **No.** See above |
+| A client's last requests are read before its end is reported. | `epollRdHupReady`, `epollInReady` | Yes, even with reading turned off, so only the socket's buffer bounds them |
+| A failed write closes a channel that allows half closure. | `handleWriteError` | Yes, or `Outbox` does |
+| systemd leaves the data files alone. | `path_chown_recursive` skips a folder whose owner and group are right | **No.** The install steps left the group as root, so the first start changed every file. They now set it |
+
+With real processes, three coordinators and three replicas went from 0.1.0 to this code, back, and forward again, one node at a time.
+Of 45,070 checked requests none failed or was wrong, and the longest waited 13 ms. Then one replica was killed for good. Killing all
+coordinators, moving their folders, and `chown -R` on one at a time made no leader wait for it. `chown -R` on all at once did, until it was drained.
+
 ## Left as it is
 
+- `chown -R` on most coordinators at once [cannot be told from a restore](restored-logs.md#options). Waiting is the safe mistake.
+- `scripts/simulate forks 40000` fails seed 22050, with a standstill of 3.16 s. A stuck replica was benched 2.4 s after most held the block. A second
+  straggler then took 1.55 s of its own grace on the fork. P4 allows that, but the trial allows it only if that replica is benched, and we have not loosened it.
+- A burst counts as a lasting crowd at once if not even a health check has come since the last crowd. Ending a crowd after a silence would
+  also end it during a slow machine's wait for the gate.
 - The feed's first JSON block can take over 2 s on one core: see [feed.md](feed.md#time).
 - A process that starts with its clock a few seconds behind can date its first line, about a block from before its start,
   too early. That makes the checker stricter by one replica's word, and never laxer.

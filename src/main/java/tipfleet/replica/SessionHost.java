@@ -132,7 +132,7 @@ final class SessionHost {
                 LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
                 if (refusal == Confirmation.Refusal.EPOCH_REGRESSED) {
                     LOG.error(
-                            "{}: {}. It has gone another way since. Wait for it to pass epoch {}, or restart with --forget-epoch {}",
+                            "{}: {}. It has gone another way since. Wait for it to reach epoch {}, or restart with --forget-epoch {}",
                             id,
                             refusal.message(),
                             highestEpoch,
