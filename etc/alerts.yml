@@ -57,7 +57,8 @@ groups:
           summary: The ledger forked below the final height, and the fleet still serves the old branch.
 
       - alert: TipfleetRefusing
-        expr: sum by (reason) (rate(tipfleet_query_refusals_total[1m])) / scalar(sum(rate(tipfleet_query_responses_total[1m]))) > 0.01
+        # By job, since a request is counted by its gateway and again by its replica.
+        expr: sum by (job, reason) (rate(tipfleet_query_refusals_total[1m])) / on (job) group_left sum by (job) (rate(tipfleet_query_responses_total[1m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:

@@ -84,7 +84,7 @@ There a block takes 0.9 s even at full speed, so the widest gap hardly binds. We
 its small cost here. **The target of 10 ms is missed at 400.** A block and the queries beside it cost such a machine about 0.8 s of
 processor time, of which the relay's thread is 0.13 s; the tunnel, the kernel and the disk are most of the rest. Fewer bytes would
 help, but a block file is nearly all hashes and random data, and zstd saves 11%. What we would try next is to keep queries away
-from a replica while it receives, which needs the fleet to receive in turns and so costs lag.
+from a replica while it receives, which needs the fleet to receive in turns and so costs lag. We [hedged the reads](hedging.md) instead.
 
 ## What it all cost on one machine
 

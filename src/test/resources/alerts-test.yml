@@ -61,8 +61,10 @@ tests:
       - {series: 'tipfleet_coordinator_voters{instance="c0"}', values: 2x120}
       - {series: 'tipfleet_coordinator_seats{instance="c0"}', values: 3x120}
       - {series: 'tipfleet_fleet_fork_too_deep{instance="c0"}', values: 1x120}
-      - {series: 'tipfleet_query_responses_total{instance="r1"}', values: 0+1000x120}
-      - {series: 'tipfleet_query_refusals_total{instance="r1",reason="overloaded"}', values: 0+50x120}
+      - {series: 'tipfleet_query_responses_total{job="tipfleet-replicas",instance="r1"}', values: 0+1000x120}
+      - {series: 'tipfleet_query_refusals_total{job="tipfleet-replicas",instance="r1",reason="overloaded"}', values: 0+50x120}
+      # Gateways that count the same requests again must not hide it.
+      - {series: 'tipfleet_query_responses_total{job="tipfleet-gateways",instance="g1"}', values: 0+9000x120}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
