@@ -17,7 +17,7 @@ final class Headroom {
     /** The gap closes slowly at first, to stay near a limit that it has found, and is gone after this long. */
     static final long RECOVERY_NANOS = Duration.ofSeconds(40).toNanos();
 
-    /** The pace is always enough for all that is missing in this time, so a backlog narrows the gap. */
+    /** A backlog narrows the gap to what would fetch it in this time. It widens again as the backlog shrinks. */
     static final long BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final long GAP_FOR_EACH_STALL_NANOS = WIDEST_GAP_NANOS / 2;

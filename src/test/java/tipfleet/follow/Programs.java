@@ -25,6 +25,15 @@ final class Programs {
         return Child.start(folder, new ProcessBuilder(command));
     }
 
+    /** It listens on the fleet's balancer port. */
+    static Child gateway(LocalFleet fleet) throws IOException {
+        Path folder = fleet.settings().directory();
+        List<String> command = new ArrayList<>(Installation.command("gateway", "gateway"));
+        command.addAll(
+                List.of("--dir", folder.toString(), "--port=" + fleet.settings().balancerPort()));
+        return Child.start(folder, new ProcessBuilder(command));
+    }
+
     /** The binary for this platform, from its npm package. */
     static Path anvil() throws IOException {
         try (var packages = Files.newDirectoryStream(WALLETS.resolve("node_modules/@foundry-rs"), "anvil-*")) {

@@ -7,9 +7,10 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
 import tipfleet.fleet.Haproxy;
@@ -19,7 +20,7 @@ import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.protocol.ReadMode;
 
-/** anvil, the follower, a fleet and HAProxy, read by viem and ethers. The assertions are in src/test/wallets. */
+/** anvil, the follower, a fleet and a balancer, read by viem and ethers. The assertions are in src/test/wallets. */
 @Tag("tools")
 @InBothReadModes
 class WalletsIT {
@@ -29,14 +30,15 @@ class WalletsIT {
     @TempDir
     private Path folder;
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway", "haproxy"})
     @SuppressWarnings("try") // The follower and the balancer only have to be running.
-    void noPaymentVanishesUnlessItsBlockWasAbandoned() throws Exception {
+    void noPaymentVanishesUnlessItsBlockWasAbandoned(String front) throws Exception {
         try (Anvil anvil = new Anvil(folder);
                 LocalFleet fleet = LocalFleet.start(
                         FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1).withTipRead(mode));
                 Child follower = Programs.follower(fleet, anvil.url);
-                Child balancer = Haproxy.start(fleet, folder)) {
+                Child balancer = front.equals("gateway") ? Programs.gateway(fleet) : Haproxy.start(fleet, folder)) {
             URI rpc = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort() + "/rpc");
             List<LocalNode> replicas = fleet.nodes(Role.REPLICA);
             replicas.forEach(replica -> awaitAnswer(replica.url().resolve("/rpc")));
