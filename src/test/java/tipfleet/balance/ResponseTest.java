@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
+import java.util.HashSet;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,35 @@ class ResponseTest {
 
         assertThat(response.keepsAlive()).isFalse();
         assertThat(response.endToEndHeaders()).isEqualTo("A: Connection: b\r\nC: d\r\n");
+    }
+
+    @Test
+    void mangledResponseIsAnErrorOrIncompleteOrEndsWhereItsLengthSays() {
+        byte[] whole =
+                "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 12\r\n\r\n0123456789abcdef".getBytes(US_ASCII);
+        byte[] noise = "\r\n: -09x\0".getBytes(US_ASCII);
+        var random = new SplittableRandom(1);
+        var outcomes = new HashSet<String>();
+        for (int i = 0; i < 50_000; i++) {
+            ByteBuf in = Unpooled.copiedBuffer(whole);
+            for (int edits = random.nextInt(1, 5); edits > 0; edits--) {
+                in.setByte(random.nextInt(whole.length), noise[random.nextInt(noise.length)]);
+            }
+            try {
+                Response response = Response.read(in, false);
+                if (response == null) {
+                    assertThat(in.readerIndex()).isZero();
+                } else {
+                    int head = in.toString(0, whole.length, US_ASCII).indexOf("\r\n\r\n") + 4;
+                    assertThat(in.readerIndex()).isEqualTo(head + Integer.parseInt(response.header("Content-Length")));
+                    assertThat(response.endToEndHeaders()).endsWith("\r\n").doesNotContain("\r\n\r\n");
+                }
+                outcomes.add(response == null ? "incomplete" : "whole");
+            } catch (ProtocolException e) {
+                outcomes.add("error");
+            }
+        }
+        assertThat(outcomes).hasSize(3);
     }
 
     @ParameterizedTest
