@@ -20,7 +20,8 @@ died. That was wrong for most restores: a copied file is not the file that the n
 | Replicas remember each other's names | Quadratic traffic when thousands join. The chain carries a count instead |
 | The file's time of birth in place of its time of change | It would let `chown -R` pass, but also `cp -a` of a recent backup over the folder, which leaves the same traces |
 | A file renamed at each commit | It would tell those two apart, but a backup of a running node would often meet a file that has vanished |
-| The feed as a witness | Reads cannot wait for it, so it would help only if heard in time, and the assumption would stay |
+| **The feed as a witness** | First rejected, since reads should not wait for it. Chosen when the final check served old tips while an intact feed knew better. It stores only the count of replicas, so it writes almost never, and an empty feed is the operator's waiver |
+| The same, with a time limit | It would keep serving after a restore with the feed down, as 0.1.0 did, but a late feed would let the wrong answer through |
 
 The sign must reach a leader that never restarted. We thought of a marker entry in the log, but a follower cannot append one without
 breaking log matching. So it is a term number that rides on every message between nodes, and so on the votes. The log keeps the term in
@@ -49,6 +50,6 @@ with the ledger unreachable. So the promises state it, and the simulation's chec
 | Check | Result |
 | --- | --- |
 | `scripts/simulate restores 100000`, `seeds 100000` | No violation in either, when run again after the third review |
-| Four planted bugs, 1,000 restores each | Caught in 8 (a copy is trusted), 6 (newcomers are not awaited), 177 (no presumption) and 364 (reporting before storing) |
+| Five planted bugs, 1,000 restores each | Caught in 24 (a copy is trusted), 11 and 7 (the chain's and the feed's count are ignored), 169 (no presumption) and 362 (reporting before storing) |
 | A rolling upgrade from 0.1.0, back, and again, with three coordinators and a retired replica | 15,974 answers, none older than one before, and at most 70 ms between two. With one coordinator, 2.8 s |
 | `tipfleet chaos --power-loss --seed 7 --duration 4m` | No violation, and no power loss made a log look copied |

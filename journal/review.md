@@ -95,12 +95,13 @@ every table. It now opens the base alone.
 ## Third review
 
 A third reader took what had come since 0.1.0: [restored logs](restored-logs.md), and the query port's split and [overload control](overload.md).
-There were two ways to a wrong answer after a restore. Every fix has a test that failed without it.
+There were three ways to a wrong answer after a restore. Every fix has a test that failed without it.
 
 | What went wrong | Fix | Test |
 | --- | --- | --- |
 | **A replica answered from a lost tip.** It ran on, paused or cut off, while restored coordinators went another way without it. Its gate kept the last snapshot by epoch, and the new history used that epoch again. This was in 0.1.0 too; the simulation has no gate. | The gate compares whole tips. | `BackupsIT` |
 | **A drain in the backup excused a replica**, though it had been undone since and that replica had carried the tip on. The final check found it. | In doubt, only drains under the present leader count. Retired replicas must be drained again. | `OldDisksTest` |
+| **Replicas that joined after the backup were not awaited** if no older one had heard of them, though the feed had. This was documented, and the final check reproduced it. | A leader in doubt [waits for the feed's count](restored-logs.md#options). | `OldDisksTest`, `RestoreTrial` |
 | A replica could take its lost tip for the outgoing one of a handover. | A whole copy of the chain makes it forget that tip. | `ReplicaSessionTest` |
 | A grant that had lain in a paused replica's socket let it vouch for the next leader's log. | Contact counts from the renewal's sending. | `ReplicaSessionTest` |
 | Each quorum round started the next, so a busy leader went on granting after its log fell in doubt. | The round is abandoned. | `RollCallTest` |

@@ -47,16 +47,8 @@ final class Alarms {
                     new Alarm("fork_too_deep", "block " + tooDeep + " forks below the final height, and was refused"));
         }
         FleetStatus.Leading leading = seen.status().leading();
-        if (leading != null && leading.waitingNanos() > HELD_NANOS) {
-            alarms.add(new Alarm(
-                    "tip_held",
-                    "the tip has waited %d s: %s"
-                            .formatted(NANOSECONDS.toSeconds(leading.waitingNanos()), explain(leading.waitingFor()))));
-        }
-        if (leading != null && leading.unheard().count() > 0) {
-            alarms.add(new Alarm("replicas_unheard", explain(leading.unheard())));
-        } else if (leading != null && seen.peers().feeds().isEmpty()) {
-            alarms.add(new Alarm("no_feed", "no feed is connected, so no block can be published"));
+        if (leading != null) {
+            alarms.addAll(waits(leading, !seen.peers().feeds().isEmpty()));
         }
         List<FleetStatus.Replica> troubled = seen.status().replicas().stream()
                 .filter(replica -> replica.trouble() != null)
@@ -67,6 +59,33 @@ final class Alarms {
             alarms.add(new Alarm(
                     "replica_trouble",
                     troubled.getFirst().id() + ": " + troubled.getFirst().trouble() + others));
+        }
+        return alarms;
+    }
+
+    /** During a roll call the tip cannot move and the feed is not let in, so neither is worth an alarm of its own. */
+    private static List<Alarm> waits(FleetStatus.Leading leading, boolean feedConnected) {
+        List<Alarm> alarms = new ArrayList<>();
+        if (leading.unheard().count() > 0) {
+            alarms.add(new Alarm("replicas_unheard", explain(leading.unheard())));
+        }
+        if (leading.unheard().feed()) {
+            alarms.add(new Alarm(
+                    "feed_unheard",
+                    "waiting for the feed: the log may be from a backup, and the feed may know of replicas that have"
+                            + " joined since. Start it, on an empty folder only if its own is lost"));
+        }
+        if (!alarms.isEmpty()) {
+            return alarms;
+        }
+        if (leading.waitingNanos() > HELD_NANOS) {
+            alarms.add(new Alarm(
+                    "tip_held",
+                    "the tip has waited %d s: %s"
+                            .formatted(NANOSECONDS.toSeconds(leading.waitingNanos()), explain(leading.waitingFor()))));
+        }
+        if (!feedConnected) {
+            alarms.add(new Alarm("no_feed", "no feed is connected, so no block can be published"));
         }
         return alarms;
     }

@@ -56,7 +56,8 @@ public final class FeedNode implements AutoCloseable {
         Spool spool = new Spool(data.resolve("blocks"), System::nanoTime);
         int relayPort = Ports.relay(settings.port());
         Registrar registrar = new Registrar(
-                new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)));
+                new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)),
+                new ReplicaCount(data.resolve("replicas")));
         Relay relay = resources.add(
                 Relay.start(network, relayPort, eventLoop("relay").next(), new Files(registrar, spool), metrics));
         resources.add(CoordinatorLinks.ofFeed(

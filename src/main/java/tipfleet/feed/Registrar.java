@@ -44,6 +44,7 @@ final class Registrar {
     }
 
     private final Peer self;
+    private final ReplicaCount replicaCount;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition news = lock.newCondition();
     private final Map<Outbox<FromFeed>, Long> claimedTerms = new LinkedHashMap<>();
@@ -59,8 +60,9 @@ final class Registrar {
     private volatile long tipStartsNanos = System.nanoTime();
     private volatile List<Peer> replicas = List.of();
 
-    Registrar(Peer self) {
+    Registrar(Peer self, ReplicaCount replicaCount) {
         this.self = self;
+        this.replicaCount = replicaCount;
     }
 
     @Nullable
@@ -97,7 +99,9 @@ final class Registrar {
             }
         });
         try {
-            return orAway(await(PATIENCE, _ -> registration.verdict));
+            Verdict verdict = orAway(await(PATIENCE, _ -> registration.verdict));
+            replicaCount.set(chain.replicas());
+            return verdict;
         } finally {
             locked(() -> pending.remove(registration));
         }
@@ -205,7 +209,7 @@ final class Registrar {
         current = null;
         challenge = null;
         if (link != null) {
-            link.send(new FromFeed.Subscribe(self));
+            link.send(new FromFeed.Subscribe(self, replicaCount.get()));
             pending.forEach(registration -> link.send(new FromFeed.Register(registration.block)));
         }
     }

@@ -174,7 +174,7 @@ final class Participation {
         postbox.raiseDoubt(log.doubt());
         if (doubted) {
             LOG.warn(
-                    "most of the coordinators' logs are copies or are lost, so every replica will be asked for later tips");
+                    "most of the coordinators' logs are copies or are lost, so the leader will wait for the feed and every replica");
         }
     }
 

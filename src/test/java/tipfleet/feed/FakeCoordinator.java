@@ -46,6 +46,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     private Link<ForFeed> feed;
     private long term = 1;
     private int subscriptions;
+    private int replicasByFeed;
 
     FakeCoordinator(Network network) {
         resources.add(() -> Transport.stop(loop));
@@ -84,6 +85,10 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         feed.close();
     }
 
+    synchronized int replicasByFeed() {
+        return replicasByFeed;
+    }
+
     synchronized int subscriptions() {
         return subscriptions;
     }
@@ -97,7 +102,8 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     @Override
     public synchronized void received(Link<ForFeed> link, FromFeed message) {
         switch (message) {
-            case FromFeed.Subscribe _ -> {
+            case FromFeed.Subscribe subscribe -> {
+                replicasByFeed = subscribe.replicas();
                 subscriptions++;
                 send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
                 send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), 0));

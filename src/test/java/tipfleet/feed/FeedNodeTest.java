@@ -190,6 +190,18 @@ class FeedNodeTest {
     }
 
     @Test
+    void itRemembersHowManyReplicasThereWereUnlessThatFileIsDamaged() throws Exception {
+        feed.close();
+        startFeed("feed");
+        assertThat(coordinator.replicasByFeed()).isEqualTo(2);
+
+        feed.close();
+        Files.write(data.resolve("replicas"), new byte[] {-1, 0});
+        startFeed("feed");
+        assertThat(coordinator.replicasByFeed()).isZero();
+    }
+
+    @Test
     void aRegistrationWhoseAnswerIsLostInAnElectionStillSucceeds() {
         Block second = blocks.child(first, 3);
         coordinator.losesAnswers = true;

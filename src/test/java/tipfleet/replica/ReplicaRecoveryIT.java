@@ -1,6 +1,7 @@
 package tipfleet.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -19,6 +20,7 @@ import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
 import tipfleet.net.ApiClient;
+import tipfleet.net.ApiException;
 import tipfleet.node.Folders;
 import tipfleet.protocol.ReadMode;
 import tipfleet.synthetic.Derived;
@@ -88,6 +90,19 @@ class ReplicaRecoveryIT {
         replicas.forEach(LocalNode::stop);
         restore(coordinator, backups.resolve("old"));
         replicas.forEach(LocalNode::start);
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(
+                        () -> api.get(coordinator.url().resolve("/v1/fleet"), JsonNode.class, PATIENCE)
+                                .findValuesAsString("code"),
+                        List.of("feed_unheard")::equals);
+        assertThatThrownBy(() -> api.get(replica.url().resolve("/v1/tip"), JsonNode.class, PATIENCE))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        refusal -> assertThat(refusal.status()).isEqualTo(503));
+        // On an empty folder, so that the tips can only come from the replicas.
+        Folders.delete(fleet.feed().data());
+        fleet.feed().start();
         assertThat(answer(replica, "/v1/tip")).isEqualTo(newTip);
         assertThat(coordinator.log()).content().contains("the log had lost tips");
 

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Queue;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
+import tipfleet.chain.Endpoint;
+import tipfleet.chain.Peer;
 import tipfleet.chain.Verdict;
 import tipfleet.ledger.BlockHeader;
 import tipfleet.ledger.Hash;
@@ -20,6 +22,7 @@ import tipfleet.protocol.message.ToFeed;
 /** Makes blocks and forks, and registers them in order as a publisher and the feed would. */
 final class Ledger {
     static final long BLOCK_BYTES = 25_000_000;
+    private static final Peer SELF = new Peer("feed", new Endpoint("feed", 1), new Endpoint("feed", 2));
 
     private final World world;
     private final Scheduler scheduler;
@@ -29,6 +32,8 @@ final class Ledger {
     private final Queue<BlockInfo> unregistered = new ArrayDeque<>();
     private BlockInfo head;
     private long term;
+    private int replicaCount;
+    private Runnable subscribe = () -> {};
     private Runnable register = () -> {};
 
     Ledger(World world) {
@@ -50,6 +55,11 @@ final class Ledger {
     /** Follows the next leader, whatever its term, as the feed does once its links have closed. */
     void forgetLeader() {
         term = 0;
+    }
+
+    /** The feed starts again on an empty folder. */
+    void forgetReplicas() {
+        replicaCount = 0;
     }
 
     BlockInfo extend() {
@@ -112,6 +122,14 @@ final class Ledger {
     private void receive(CoordinatorHost node, Outbox<ToFeed> link, ToFeed message) {
         if (message instanceof ToFeed.Leading && message.term() >= term) {
             term = message.term();
+            subscribe = () -> {
+                if (world.feedOutages == 0) {
+                    subscribe = () -> {};
+                    FromFeed subscription = new FromFeed.Subscribe(SELF, replicaCount);
+                    node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, subscription));
+                }
+            };
+            subscribe.run();
             register = () -> {
                 BlockInfo next = unregistered.peek();
                 if (next != null) {
@@ -127,6 +145,7 @@ final class Ledger {
     private void judged(Verdict verdict) {
         switch (verdict) {
             case REGISTERED, KNOWN -> {
+                replicaCount = world.raft.chain().replicas();
                 unregistered.remove();
                 register.run();
             }
@@ -142,6 +161,7 @@ final class Ledger {
 
     private void retry() {
         scheduler.after(200 * MILLISECOND, () -> {
+            subscribe.run();
             register.run();
             retry();
         });

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Registered;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.leader.FleetStatus.Unheard;
 import tipfleet.protocol.log.Command;
@@ -162,6 +163,7 @@ class OldDisksTest {
         BlockInfo last = world.publish(3).getLast();
         List<Runnable> restarts = kill(0, 5);
         world.disks.set(0, old);
+        world.ledger.forgetReplicas();
         restoreCoordinators(true);
 
         restarts.get(0).run();
@@ -177,6 +179,31 @@ class OldDisksTest {
                 .isTrue();
         assertThat(world.raft.chain().tip().block()).isEqualTo(last);
         world.check();
+    }
+
+    @Test
+    void theFeedIsAwaitedAndTellsOfReplicasThatNoOtherHasHeardOf() {
+        world = new World(Setup.of(5, ReadMode.LEASE), new Scheduler(1, false));
+        faults = new Faults(world);
+        List<Runnable> joins = kill(2, 5);
+        world.publish(3);
+        backup = world.raft.log.size();
+        List<Runnable> founders = kill(0, 2);
+        joins.forEach(Runnable::run);
+        BlockInfo last = world.publish(3).getLast();
+        List<Runnable> newcomers = kill(2, 5);
+        Runnable startFeed = faults.loseFeed();
+        restoreCoordinators(true);
+        founders.forEach(Runnable::run);
+
+        world.scheduler.runFor(60 * SECOND);
+        assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
+        assertThat(world.status().leading().unheard()).isEqualTo(new Unheard(0, true, List.of(), true));
+        startFeed.run();
+        assertWaitsFor(3);
+
+        newcomers.forEach(Runnable::run);
+        assertResumesAt(last);
     }
 
     /** The disks show nothing, as after a volume's snapshot. The one replica that shows it then dies. */
@@ -213,7 +240,9 @@ class OldDisksTest {
         assertThat(world.promises.firstServed(last)).isLessThan(world.scheduler.now());
         assertThat(world.disks).allMatch(disk -> !disk.newestHeard.tip().block().equals(last));
 
-        faults.loseFeed();
+        // The feed answers the roll call, and has none of the bytes.
+        world.lostByFeed.addAll(
+                world.raft.chain().blocks().stream().map(Registered::block).toList());
         restoreCoordinators(true);
         restarts.forEach(Runnable::run);
 
@@ -231,7 +260,7 @@ class OldDisksTest {
 
         world.scheduler.runFor(15 * SECOND);
         assertThat(world.status().leading().unheard())
-                .isEqualTo(new Unheard(2, false, List.of("replica-3", "replica-4")));
+                .isEqualTo(new Unheard(2, false, List.of("replica-3", "replica-4"), false));
 
         restarts.forEach(Runnable::run);
         assertResumesAt(last);
@@ -243,6 +272,7 @@ class OldDisksTest {
         restoreCoordinators(true);
         world.awaitCalm(10 * SECOND);
 
+        faults.loseFeed();
         List<Runnable> restarts = kill(0, 5);
         List.copyOf(world.raft.nodes).stream().map(faults::kill).toList().forEach(Runnable::run);
         restarts.subList(0, 3).forEach(Runnable::run);
@@ -277,7 +307,7 @@ class OldDisksTest {
         world.scheduler.runFor(15 * SECOND);
         world.check();
         assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
-        assertThat(world.status().leading().unheard()).isEqualTo(new Unheard(count, true, List.of(names)));
+        assertThat(world.status().leading().unheard()).isEqualTo(new Unheard(count, true, List.of(names), false));
     }
 
     private void assertResumesAt(BlockInfo last) {

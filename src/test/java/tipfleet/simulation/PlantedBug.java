@@ -87,6 +87,8 @@ enum PlantedBug {
             List.of(new Edit("protocol.log.ReplicatedState", "inDoubt |= begin.doubt() > doubtEndedIn;", ""))),
     ROLL_CALL_SKIPS_THOSE_WHO_JOINED_SINCE(
             RestoreTrial.class, List.of(leader("RollCall", "log.chain().replicas()", "0"))),
+    ROLL_CALL_IGNORES_THE_FEEDS_COUNT(
+            RestoreTrial.class, List.of(leader("RollCall", "Math.max(countedByFeed, replicas)", "0"))),
     LAST_TIP_NOT_PRESUMED(
             RestoreTrial.class, List.of(leader("RollCall", "heldBy.values().forEach(held::addAll);", ""))),
     HOLDING_BEFORE_THE_CHAIN_IS_STORED(RestoreTrial.class, List.of(replica("ImportPlan", "findable && ", ""))),

@@ -14,7 +14,7 @@ import tipfleet.protocol.leader.Policy;
 /**
  * The worst of restores. After a backup the fleet may grow, and then as few as two replicas carry the tip on through
  * forks. Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
- * the replicas that were away, and the replicas start one by one in any order, with elections between.
+ * the feed and the replicas that were away, and the replicas start one by one in any order, with elections between.
  */
 final class RestoreTrial implements LongFunction<Optional<String>> {
     /** What broke in the first seeds. */
@@ -56,16 +56,20 @@ final class RestoreTrial implements LongFunction<Optional<String>> {
                 joins.forEach(Runnable::run);
                 scheduler.runFor(SECOND);
                 world.publish(1);
-                away = (scheduler.chance(0.3) ? List.copyOf(world.replicas) : shuffled(world.replicas))
-                        .subList(0, scheduler.random.nextInt(world.setup.replicas() - 1));
+                away = inSomeOrder().subList(0, scheduler.random.nextInt(world.setup.replicas() - 1));
                 away.forEach(faults::kill);
                 scheduler.runFor(3 * SECOND);
             }
             publishUntilThePowerFails();
 
-            // The first replica is left to tell of those that joined.
+            // The first replica or the feed is left to tell of those that joined.
+            boolean feedTells = scheduler.chance(0.5);
+            if (!feedTells) {
+                world.ledger.forgetReplicas();
+            }
+            double forgetful = scheduler.pick(List.of(0.5, 1.0));
             away.stream()
-                    .filter(replica -> replica.index > 0 && scheduler.chance(0.5))
+                    .filter(replica -> (feedTells || replica.index > 0) && scheduler.chance(forgetful))
                     .forEach(replica -> world.disks.set(
                             replica.index, scheduler.chance(0.5) ? new Disk() : oldDisks.get(replica.index)));
             world.raft.forgetAfter(backup, true);
@@ -95,7 +99,7 @@ final class RestoreTrial implements LongFunction<Optional<String>> {
             for (int node = 0; node < world.setup.coordinators(); node++) {
                 world.restartCoordinator(node);
             }
-            for (ReplicaHost replica : shuffled(world.replicas)) {
+            for (ReplicaHost replica : inSomeOrder()) {
                 world.restartReplica(replica.index);
                 scheduler.runFor(scheduler.millis(0, 5_000));
                 if (scheduler.chance(0.3)) {
@@ -108,10 +112,13 @@ final class RestoreTrial implements LongFunction<Optional<String>> {
             world.check();
         }
 
-        private <T> List<T> shuffled(List<T> list) {
-            List<T> copy = new ArrayList<>(list);
-            Collections.shuffle(copy, scheduler.random);
-            return copy;
+        /** Often the founders come first, which is the worst case. */
+        private List<ReplicaHost> inSomeOrder() {
+            List<ReplicaHost> replicas = new ArrayList<>(world.replicas);
+            if (!scheduler.chance(0.4)) {
+                Collections.shuffle(replicas, scheduler.random);
+            }
+            return replicas;
         }
     }
 }

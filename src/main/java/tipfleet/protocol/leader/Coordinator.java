@@ -126,6 +126,9 @@ public final class Coordinator {
 
     /** A chain that is in doubt would misjudge blocks, and one added to it would hide what the replicas bring. */
     public void fromFeed(Outbox<ToFeed> link, FromFeed message) {
+        if (leader != null && message instanceof FromFeed.Subscribe subscribe) {
+            leader.feedHeard(subscribe.replicas());
+        }
         if (leader != null && !leader.doubtsLog()) {
             switch (message) {
                 case FromFeed.Subscribe subscribe ->

@@ -52,8 +52,9 @@ public record FleetStatus(
      * @param count how many more replicas
      * @param inDoubt whether the log may have lost commits, so that it is all of them
      * @param absent those that it can name
+     * @param feed whether the feed must be heard too
      */
-    public record Unheard(int count, boolean inDoubt, List<String> absent) {}
+    public record Unheard(int count, boolean inDoubt, List<String> absent, boolean feed) {}
 
     /** Why the tip is not moving at this moment. Each is normal for a moment, and an alarm if it lasts. */
     public enum Wait {

@@ -181,6 +181,10 @@ final class Leader {
         return Math.max(0, grants.notBefore() - now);
     }
 
+    void feedHeard(int replicas) {
+        rollCall.feedHeard(replicas);
+    }
+
     boolean doubtsLog() {
         return rollCall.doubtsLog();
     }

@@ -21,14 +21,16 @@ import tipfleet.protocol.message.ToCoordinator.Memory;
  *
  * <p>That, or Raft's word that most logs are copies, puts the log <em>in doubt</em>. Then every replica must be heard,
  * since any two may have carried the tip on alone: those of the roster, gone or not, and as many more as the adopted
- * chain counts. A drain from an earlier term excuses none of them, as the log may have lost its undoing.
+ * chain or the feed counts. The feed must be heard too, as it may be alone in knowing that others have joined. A drain
+ * from an earlier term excuses no replica, as the log may have lost its undoing.
  *
  * <p>Without such a sign, waiting for all would turn each dead replica into an outage. Disks go back only across a
  * restart, which outlasts a lease, so one replica that was in contact until just now vouches for the log, and an ordinary
  * failover waits for nobody. Otherwise most of the fleet must be heard, not counting those on empty disks, or all
  * of it.
  *
- * <p>No wait has a time limit. Only an operator can go on without a replica, by draining it.
+ * <p>No wait has a time limit. Only an operator can go on without a replica, by draining it, or without the feed,
+ * by starting an empty one.
  */
 final class RollCall {
     private final long term;
@@ -56,6 +58,8 @@ final class RollCall {
     /** For each replica that has been heard, its {@link Memory#held}. */
     private final Map<String, List<Hash>> heldBy = new HashMap<>();
 
+    private boolean feedHeard;
+    private int countedByFeed;
     private boolean vouchedFor;
     private int adoptionsInFlight;
     private Chain lastProposed = Chain.EMPTY;
@@ -86,6 +90,11 @@ final class RollCall {
         accountFor(replica);
     }
 
+    void feedHeard(int replicas) {
+        feedHeard = true;
+        countedByFeed = Math.max(countedByFeed, replicas);
+    }
+
     /** Draining gives up on a replica. Undoing that matters only to a doubt: it must not stop a fleet that serves. */
     void drainChanged(String replica) {
         if (log.state().isDrained(replica)) {
@@ -97,7 +106,7 @@ final class RollCall {
 
     /** Ends a doubt, if nobody is left to hear. */
     void advance() {
-        if (log.state().inDoubt() && adoptionsInFlight == 0 && missing() == 0) {
+        if (log.state().inDoubt() && adoptionsInFlight == 0 && feedHeard && missing() == 0) {
             Set<Hash> held = new HashSet<>();
             heldBy.values().forEach(held::addAll);
             vouchedFor = true;
@@ -121,14 +130,15 @@ final class RollCall {
 
     Unheard unheard() {
         boolean inDoubt = log.state().inDoubt();
-        return new Unheard(
-                missing(), inDoubt, missing() == 0 ? List.of() : List.copyOf(inDoubt ? absentInDoubt : absent));
+        List<String> names = missing() == 0 ? List.of() : List.copyOf(inDoubt ? absentInDoubt : absent);
+        return new Unheard(missing(), inDoubt, names, inDoubt && !feedHeard);
     }
 
     /** How many more replicas must be accounted for. */
     private int missing() {
         if (log.state().inDoubt()) {
-            return absentInDoubt.size() + Math.max(0, log.chain().replicas() - known.size());
+            int counted = Math.max(log.chain().replicas(), countedByFeed);
+            return absentInDoubt.size() + Math.max(0, counted - known.size());
         }
         int needed = Math.min(fleet, most + blank.size());
         return vouchedFor ? 0 : Math.clamp(needed - accountedFor.size(), 0, absent.size());

@@ -5,8 +5,12 @@ import tipfleet.chain.Peer;
 
 /** From the feed to the coordinator node that last said that it leads. Other nodes ignore these. */
 public sealed interface FromFeed {
-    /** The answer to {@link ToFeed.Leading}. The leader sends a copy of the chain, and then each event. */
-    record Subscribe(Peer feed) implements FromFeed {}
+    /**
+     * The answer to {@link ToFeed.Leading}. The leader sends a copy of the chain, and then each event.
+     *
+     * @param replicas how many the coordinator knew when this feed last registered a block; or 0
+     */
+    record Subscribe(Peer feed, int replicas) implements FromFeed {}
 
     /** Safe to repeat. It goes unanswered if the leader changes. */
     record Register(BlockInfo block) implements FromFeed {}

@@ -17,6 +17,7 @@ import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.RosterEntry;
+import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 
@@ -103,16 +104,19 @@ class RollCallTest implements Effects {
     private void elect(long doubt) {
         coordinator.elected(TERM, doubt, 0);
         commitProposals();
+        coordinator.fromFeed(_ -> {}, new FromFeed.Subscribe(peer("feed"), 3));
     }
 
     private void hear(String replica, boolean inContact, Chain newer) {
-        Endpoint nowhere = new Endpoint(replica, 1);
         ToCoordinator.Memory memory = new ToCoordinator.Memory(Chain.EMPTY.mark(), inContact, false, newer, List.of());
-        ToCoordinator.Hello hello =
-                new ToCoordinator.Hello(new Peer(replica, nowhere, nowhere), ReadMode.CONFIRM, memory);
+        ToCoordinator.Hello hello = new ToCoordinator.Hello(peer(replica), ReadMode.CONFIRM, memory);
         coordinator.fromReplica(
                 sent::add, new ToCoordinator.Renewal(replica, 1, TERM, 1, 0, 0, 0, 0, null, null, hello, false), 0);
         commitProposals();
+    }
+
+    private static Peer peer(String id) {
+        return new Peer(id, new Endpoint(id, 1), new Endpoint(id, 2));
     }
 
     private void commit(Command command) {
