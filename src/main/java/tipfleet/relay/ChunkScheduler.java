@@ -30,8 +30,6 @@ final class ChunkScheduler<S, B> {
     /** Sources hold back old blocks on purpose, so their delays say little. */
     static final long CATCH_UP_LATE_NANOS = Duration.ofSeconds(2).toNanos();
 
-    static final String X = System.getProperty("x.pace");
-    boolean free;
     private static final int LATE_FACTOR = 3;
 
     private final RandomGenerator random;
@@ -47,7 +45,6 @@ final class ChunkScheduler<S, B> {
 
     /** Starts on a block. Blocks of one urgency have priority in the order of these calls. */
     void want(B block, int chunks, Urgency urgency) {
-        if (urgency == Urgency.LIVE) free = X.equals("off") || (X.equals("solo") && missingLiveChunks() > 0);
         wanted.put(block, new Wanted(chunks, urgency));
     }
 
@@ -122,7 +119,7 @@ final class ChunkScheduler<S, B> {
                     Wanted state = entry.getValue();
                     for (; room > 0 && state.urgency == urgency; room--) {
                         int chunk = choose(supplier.source, state, nowNanos);
-                        if (chunk < 0 || (urgency == Urgency.LIVE && !free && !headroom.tryAsk(missing, nowNanos))) {
+                        if (chunk < 0 || (urgency == Urgency.LIVE && !headroom.tryAsk(missing, nowNanos))) {
                             break;
                         }
                         requests.add(ask(supplier, entry.getKey(), state, chunk, nowNanos));
