@@ -44,7 +44,7 @@ median does not move with them. One run a row, on 32 real replicas:
 | 1.5 times | 3.7 | 15% |
 
 On 16 noisier hosts, the worst p99 was 35 to 36 ms direct, 12 to 18 at three times the median, and 10.5 to 15.5 at twice. With the gateway,
-pacing no longer lowered the p99 there, and cost some lag (1.12 to 1.33 s against 0.96 to 1.3). We kept it for fleets behind other balancers.
+pacing no longer lowered the p99 there, and cost some lag (1.12 to 1.33 s against 0.96 to 1.3). Those were single runs, and [a better comparison](pacing-blocks.md#does-a-fleet-with-gateways-still-need-it) showed that it still does.
 
 ## What hid the gain
 
@@ -59,8 +59,8 @@ Three times the measuring side stalled, and each time we first blamed the gatewa
 ## At 400
 
 [The run](../docs/performance.md#400-replicas) met the wait targets: 3.4 ms in the worst 10 s. **Most of the fall from 32 ms is not the gateway's.** The hosts were
-quieter that day, and a client that bypassed the gateways in the same run had 7.3 ms. The gateway's share is 7.3 to 3.4 ms, and 28 to 11 ms at p99.9. The
-figures from noisier days, above, suggest 10 to 15 ms where the direct wait is 35; that is not measured at 400. Tip lag fell from 1.5 to 1.0 s with no change to the
+quieter that day, and a client that bypassed the gateways in the same run had 7.3 ms. The gateway's share is 7.3 to 3.4 ms, and 28 to 11 ms at p99.9. On
+small fleets, a direct wait of 30 ms became 6.5 [on one day](pacing-blocks.md#does-a-fleet-with-gateways-still-need-it), and 35 became 10 to 15 on another; that is not measured at 400. Tip lag fell from 1.5 to 1.0 s with no change to the
 relay, which is the hosts again.
 
 For the earlier runs, with no gateway:

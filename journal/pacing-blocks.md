@@ -100,3 +100,21 @@ starting, merging and overload.
 
 The lag is lower in every run. The ranges of the rate touch, so that gain is likely and not shown. One run of the later commit had a p99.9 of 35 ms, against
 4 to 8 ms in the other five.
+
+## Does a fleet with gateways still need it?
+
+With [hedged reads](hedging.md) the waits were met at 400, and the largest miss became tip lag after a fork. The mean gap there was 2.7 ms, so a burst
+of five blocks was bound by the pace. We built two other rules (`e889740`), and ran three fleets of 16 real replicas side by side, three times for 80 s, with the
+rules rotating over the fleets. Each replica had about 500 requests/s. Waits are the p99 of the worst 10 s.
+
+| | Through a gateway, ms | Direct, ms | Tip lag p50, ms | Longest tip lag, s |
+| --- | --- | --- | --- | --- |
+| **Paced** (kept) | 4.7, 5.0, 4.9 | 17, 16, 16 | 793, 851, 764 | 2.8, 4.4, 2.5 |
+| Full speed for a block that arrives behind another | 5.1, 10.6, 6.8 | 27, 30, 28 | 755, 866, 852 | 1.0, 2.6, 2.3 |
+| Never paced | 6.4, 6.5, 7.3 | 31, 30, 32 | 680, 674, 709 | 1.9, 2.0, 2.0 |
+
+We had expected the middle rule to get the best of both. It got the worst: the worst 10 s is a fork's, so it loses pacing's gain, and it keeps the cost for ordinary blocks.
+Never pacing is a real trade: 0.1 s less lag, and about 0.8 s less after a fork, for waits that are a third longer, and twice as long without a gateway. It
+still misses the 1.5 s for lag, and its whole-run p99 of 5.5 to 6.0 ms misses the 5 ms that pacing meets (4.3 to 4.5). The wait comes first, so pacing stays.
+
+The same runs are the cleanest measure of the gateway, since both clients meet the same stalls: it cut the wait by 2.8 to 5.2 times in all nine.
