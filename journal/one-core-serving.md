@@ -55,6 +55,28 @@ The warm-up runs at nice 5 so that the compiler gets the core. My first version 
 machine they starved, one replica took 54 s to serve, and another exited when the warm-up's own socket timed out. It now
 waits for the budget at most, and a failure is only logged.
 
+### Speculation stays on
+
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` cured the load client's stalls at its first fork. Every replica meets that
+fork at the same moment, so no hedge could hide such a stall in them. We tried both ways on `a36b2b6`, alternately: a fresh replica
+on one core, 25 MB blocks, a first fork one block deep at 38 s, and then the only coordinator paused for 2 s. The machine was at a load
+of 11 to 37, and was a faster one than above. No request failed, and no answer was wrong.
+
+| Three runs at each rate | As it is (**chosen**) | With the flags |
+| --- | --- | --- |
+| Traps in the 4 s from the first fork (`-Xlog:deoptimization=debug`) | 3 to 5 | 2 to 4 |
+| C2's time in those 4 s | 19 to 45 ms | 21 to 103 ms |
+| Longest wait in them at 450/s, ms | 1, 2, 6 | 3, 6, 2 |
+| The same at 15,000/s | 6, 5, 21 | 4, 8, 6 |
+| Longest wait at the first lost lease, at 15,000/s, ms | 1,180; 1,106; 1,106 | 983; 1,147; 971 |
+| Traps from the first query on | 86 to 109 | 10 to 17 |
+| Warm-up, median and range of all six | 4.7 s (4.2 to 6.6) | 4.8 s (3.5 to 9.8) |
+| wrk's rate of the mix afterwards, thousands/s | 97, 91, 96, 93, 88, 74 | 84, 95, 80, 74, 70, 65 |
+
+So a replica does deoptimise at its first fork, but about as often as in any other 4 s, and it does not stall. The waits at the
+lost lease are the pause itself, and the difference is too small to read. The flags lowered the highest rate in five pairs of six, by 16%
+at the median. We did not try a deep first fork, or a rate near the core's limit.
+
 ## The collector
 
 The serial collector's young pauses were 1.3 to 2.0 ms at the median, with one of 50 to 100 ms: the first, which copies

@@ -97,6 +97,20 @@ Over all turns it kept 86%, at 30,100 answers a second, against 61% and 18,800. 
 host moves any one turn. The last "before" run ended in its second turn, when the replica closed the benchmark's own scrape as one connection too many. No answer was
 wrong, and no refusal was for the lease.
 
+## Again, on a quiet machine
+
+`a36b2b6`, with `--parts WAITS,OVERLOAD --blocks 24 --rates 450,20000 --seconds 15`, on an older EPYC that ran nothing else.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Answers/s in each turn, thousands | 26, 26, 26 | 26, 33, 26 | 25, 21, 28 |
+| Kept in each turn, % | 99, 87, 104 | 69, 107, 87 | 86, 75, 101 |
+| wrk between the turns, thousands/s | 21, 31, 28, 21 | 43, 31, 31, 28 | 28, 30, 27, 30 |
+| wrk a minute before, with less history | 41 | 34 | 42 |
+
+We had blamed the neighbours for the spread between turns, but wrk's rate moves as much here. The replica's own merges are the likelier cause.
+Against wrk's earlier rate the runs kept only 64, 84 and 60%, so the target is met by the comparison that is close in time, and not by every one.
+
 ## What it costs
 
 - Under a lasting crowd, a request is answered at once or waits a second for a refusal. Before, all waited about 0.2 s for an answer, if they had a connection. A lone client
