@@ -11,23 +11,31 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.promises.HandLedger.Block;
+import tipfleet.protocol.ReadMode;
 import tools.jackson.databind.JsonNode;
 
 /** P2 and P5 when every coordinator node comes back from a backup, and the replicas that start first know no better. */
+@InBothReadModes
 class BackupsIT {
     private static final List<String> TWO = List.of("replica-0", "replica-1");
     private static final List<String> THREE = List.of("replica-2", "replica-3", "replica-4");
 
     private final HandLedger ledger = new HandLedger();
     private final Map<String, Path> backups = new HashMap<>();
+
+    @Parameter
+    private ReadMode mode;
+
     private UpFleet fleet;
     private List<String> coordinators;
     private Block first;
 
     @BeforeEach
     void start(@TempDir Path directory) throws IOException {
-        fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 5, "--ledger", "none");
+        fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 5, "--ledger", "none", "--tip-read", mode);
         coordinators = fleet.ids("coordinator");
         first = ledger.first(0);
         fleet.publishAndAwaitTip(first);

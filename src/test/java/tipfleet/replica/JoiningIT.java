@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
 import tipfleet.fleet.Child;
 import tipfleet.fleet.FleetSettings;
+import tipfleet.fleet.InBothReadModes;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
@@ -27,15 +29,20 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One replica of a real fleet runs in this process, with a warm-up that the test controls. */
+@InBothReadModes
 class JoiningIT {
     private static final LedgerSettings LEDGER = LedgerSettings.of(7, 2_000, Duration.ofMillis(10));
 
     /** Ten times what a replica that holds the tip takes to join. */
     private static final Duration STAYS_OUT = Duration.ofSeconds(5);
 
+    @Parameter
+    private ReadMode mode;
+
     @Test
     void replicaStaysOutWhileItWarmsUpAndJoinsWhenTheWarmUpFails(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1));
+        try (LocalFleet fleet =
+                        LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1).withTipRead(mode));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedDestination feed = new FeedDestination(api, fleet.feed().url());
             try (Publisher publisher = Publisher.start(LEDGER, feed, 3, new Publisher.Listener() {})) {
@@ -59,13 +66,13 @@ class JoiningIT {
         }
     }
 
-    private static ReplicaSettings settings(LocalFleet fleet, LocalNode node) {
+    private ReplicaSettings settings(LocalFleet fleet, LocalNode node) {
         return new ReplicaSettings(
                 node.id(),
                 node.data(),
                 node.endpoint().port(),
                 fleet.coordinators(),
-                ReadMode.LEASE,
+                mode,
                 ImportPlan.Limits.DEFAULT,
                 StoreSettings.DEFAULT,
                 null,
