@@ -102,6 +102,7 @@ There were three ways to a wrong answer after a restore. Every fix has a test th
 | **A replica answered from a lost tip.** It ran on, paused or cut off, while restored coordinators went another way without it. Its gate kept the last snapshot by epoch, and the new history used that epoch again. This was in 0.1.0 too; the simulation has no gate. | The gate compares whole tips. | `BackupsIT` |
 | **A drain in the backup excused a replica**, though it had been undone since and that replica had carried the tip on. The final check found it. | In doubt, only drains under the present leader count. Retired replicas must be drained again. | `OldDisksTest` |
 | **Replicas that joined after the backup were not awaited** if no older one had heard of them, though the feed had. This was documented, and the final check reproduced it. | A leader in doubt [waits for the feed's count](restored-logs.md#options). | `OldDisksTest`, `RestoreTrial` |
+| **One backup of a lost history ended both healthy coordinators.** After a restore, terms were used again, so that log looked the best and did not match theirs. The final check found it. | Copies yield to a majority of originals, which needs no clock. And a doubt takes its term from the date, for when most are such copies; a fixed or random jump would let a node that restarts in a loop run out of terms. | `RecoveryTest` |
 | A replica could take its lost tip for the outgoing one of a handover. | A whole copy of the chain makes it forget that tip. | `ReplicaSessionTest` |
 | A grant that had lain in a paused replica's socket let it vouch for the next leader's log. | Contact counts from the renewal's sending. | `ReplicaSessionTest` |
 | Each quorum round started the next, so a busy leader went on granting after its log fell in doubt. | The round is abandoned. | `RollCallTest` |

@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -79,7 +80,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 logThread,
                 new LoopScheduler(peerLoop),
                 peers::send,
-                new Random());
+                new Random(),
+                InstantSource.system());
         CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, settings.policy(), group, raft, traffic);
         member = host.member();
         FleetLinks links = new FleetLinks(host, moves.book(), traffic);

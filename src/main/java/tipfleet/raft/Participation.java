@@ -3,6 +3,8 @@ package tipfleet.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ import tipfleet.raft.PeerMessage.Report;
 final class Participation {
     private static final Logger LOG = LoggerFactory.getLogger(Participation.class);
     private static final long REWRITE_PAUSE_NANOS = MILLISECONDS.toNanos(500);
+    private static final Instant CALENDAR_START = Instant.parse("2026-01-01T00:00:00Z");
 
     private final Group group;
     private final RaftMember.Host host;
@@ -169,13 +172,24 @@ final class Participation {
     /** A doubt begins a new term, so that no leader carries on without hearing of it. */
     private void writeLog(Recovery finished) throws IOException {
         boolean doubted = finished.mayLackCommits();
-        int term = Math.max(finished.highestTerm(), log.term()) + (doubted ? 1 : 0);
+        int highest = Math.max(finished.highestTerm(), log.term());
+        int term = doubted ? Math.max(highest + 1, termByCalendar()) : highest;
         log.reset(term, group.self(), Math.max(postbox.doubt(), doubted ? term : 0), finished.log());
         postbox.raiseDoubt(log.doubt());
         if (doubted) {
             LOG.warn(
                     "most of the coordinators' logs are copies or are lost, so the leader will wait for the feed and every replica");
         }
+    }
+
+    /**
+     * Raft takes two entries of one term and index for the same, and a lost history has used terms that nobody can name.
+     * Elections average far under one a second, so this is above them all. A wrong clock loses only that, and is capped
+     * to leave room for later terms.
+     */
+    private int termByCalendar() {
+        return Math.clamp(
+                Duration.between(CALENDAR_START, host.calendar().instant()).toSeconds(), 0, 1 << 30);
     }
 
     private void takePart() {

@@ -3,6 +3,7 @@ package tipfleet.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -36,13 +37,15 @@ public final class RaftMember {
      * @param pulseThread must never block
      * @param network sends to a peer without blocking, from any thread; it may lose messages
      * @param random must differ between starts
+     * @param calendar is read only when most logs are copies or lost, to pick a term
      */
     public record Host(
             LogFile file,
             Scheduler logThread,
             Scheduler pulseThread,
             BiConsumer<String, Envelope> network,
-            Random random) {}
+            Random random,
+            InstantSource calendar) {}
 
     private final Group group;
     private final Host host;

@@ -25,6 +25,9 @@ import tipfleet.raft.PeerMessage.Report;
  * <p>What remains is a leader that was not heard. It may still count a forgotten acknowledgement toward an entry that no
  * witness has yet. So unless everyone, or the leader of the highest term, has answered, the witnesses are first
  * <em>fenced</em>: moved to a later term, in which they refuse that leader.
+ *
+ * <p>An <em>original</em> is an intact log that is no copy. If those are a majority, the others have nothing to add, and
+ * are passed over: a copy may be of a history that the cluster has lost, and so look better than it is.
  */
 final class Recovery {
     /** How long to hold out for the last peer of five. It spares a fence, and makes up for a second old disk. */
@@ -33,10 +36,11 @@ final class Recovery {
     private final Group group;
     private final long start;
     private final boolean intact;
-    private final boolean copied;
+    private final boolean original;
     private final Map<String, MemberStatus> reports = new HashMap<>();
     private final Set<String> writtenOff = new HashSet<>();
-    private LogImage log;
+    private LogImage bestOfAll;
+    private LogImage bestOriginal;
     private int highestTerm;
     private int fenceTerm;
     private OptionalLong enoughSinceNanos = OptionalLong.empty();
@@ -45,13 +49,14 @@ final class Recovery {
         this.group = group;
         this.start = start;
         this.intact = own.isIntact();
-        this.copied = own.isCopied();
+        this.original = intact && !own.isCopied();
         this.highestTerm = own.term();
-        this.log = own.image();
+        this.bestOfAll = own.image();
+        this.bestOriginal = original ? bestOfAll : LogImage.EMPTY;
     }
 
     Inquiry inquiry() {
-        return new Inquiry(start, fenceTerm, log.end());
+        return new Inquiry(start, fenceTerm, bestOriginal.end());
     }
 
     void heard(String peer, Report report) {
@@ -60,8 +65,9 @@ final class Recovery {
         }
         reports.put(peer, report.status());
         highestTerm = Math.max(highestTerm, report.status().term());
-        if (report.log() != null && report.log().end().isAfter(log.end())) {
-            log = report.log();
+        if (report.log() != null) {
+            bestOfAll = better(bestOfAll, report.log());
+            bestOriginal = isOriginal(report.status()) ? better(bestOriginal, report.log()) : bestOriginal;
         }
     }
 
@@ -100,18 +106,16 @@ final class Recovery {
     }
 
     /**
-     * Whether a whole quorum may have forgotten an entry: the logs that show no sign of having gone back, this member's
-     * among them, are too few to overlap every quorum. Raft cannot mend that, so it tells its leaders.
+     * Whether a whole quorum may have forgotten an entry: the originals, this member's among them,
+     * are too few to overlap every quorum. Raft cannot mend that, so it tells its leaders.
      */
     boolean mayLackCommits() {
-        long originals = reports.values().stream()
-                .filter(peer -> isWitness(peer) && !peer.copied())
-                .count();
-        return originals + (intact && !copied ? 1 : 0) < group.majority();
+        long originals = reports.values().stream().filter(Recovery::isOriginal).count();
+        return originals + (original ? 1 : 0) < group.majority();
     }
 
     LogImage log() {
-        return log;
+        return mayLackCommits() ? bestOfAll : bestOriginal;
     }
 
     int highestTerm() {
@@ -125,7 +129,7 @@ final class Recovery {
     }
 
     private boolean hasHistory() {
-        return log.end().index() > 0;
+        return bestOfAll.end().index() > 0;
     }
 
     private boolean isMajority(Predicate<MemberStatus> condition) {
@@ -139,6 +143,14 @@ final class Recovery {
     private boolean counts(String seat, Predicate<MemberStatus> condition) {
         MemberStatus status = reports.get(seat);
         return writtenOff.contains(seat) || (status != null && condition.test(status));
+    }
+
+    private static LogImage better(LogImage held, LogImage offered) {
+        return offered.end().isAfter(held.end()) ? offered : held;
+    }
+
+    private static boolean isOriginal(MemberStatus peer) {
+        return isWitness(peer) && !peer.copied();
     }
 
     private static boolean isWitness(MemberStatus peer) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,6 +172,72 @@ class RecoveryTest {
                     .as("seed %d", seed)
                     .isEqualTo(doubted);
         }
+    }
+
+    /** Its terms have been used again, and its log looks the best. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aCopyFromALostHistoryNeverOutranksAMajorityOfOriginals(int size) {
+        SimulatedCluster cluster = SimulatedCluster.started(size, 1);
+        List<byte[]> lost = goBackPastSomeElections(cluster, false);
+        cluster.history.termsLed.clear();
+        cluster.awaitProgress(3000);
+
+        SimulatedMachine original = cluster.machines.getLast();
+        restart(original, original.disk);
+        restore(cluster.machines.getFirst(), lost.getFirst());
+
+        assertEveryMemberCanLead(cluster);
+    }
+
+    @Test
+    void aRestoredClusterUsesNoTermAgainSoItOutranksEveryBackupOfTheLostHistory() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        List<byte[]> lost = goBackPastSomeElections(cluster, true);
+        cluster.awaitProgress(3000);
+        cluster.run(500);
+
+        List<SimulatedMachine> followers = cluster.followers();
+        followers.forEach(machine -> restore(machine, lost.get(cluster.machines.indexOf(machine))));
+
+        assertEveryMemberCanLead(cluster);
+    }
+
+    /** Restarts every member on a backup, and returns the disks that they had. */
+    private static List<byte[]> goBackPastSomeElections(SimulatedCluster cluster, boolean asCopies) {
+        int kept = cluster.history.commands.size();
+        List<byte[]> early =
+                cluster.machines.stream().map(machine -> machine.disk).toList();
+        for (int election = 0; election < 6; election++) {
+            restart(cluster.leader(), cluster.leader().disk);
+            cluster.run(3000);
+        }
+        List<byte[]> late =
+                cluster.machines.stream().map(machine -> machine.disk).toList();
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        cluster.history.commands.subList(kept, cluster.history.commands.size()).clear();
+        for (int i = 0; i < early.size(); i++) {
+            cluster.machines.get(i).diskIsCopy = asCopies;
+            restart(cluster.machines.get(i), early.get(i));
+        }
+        return late;
+    }
+
+    private static void assertEveryMemberCanLead(SimulatedCluster cluster) {
+        Set<SimulatedMachine> led = new HashSet<>();
+        for (int turn = 0; turn < 100 && led.size() < cluster.machines.size(); turn++) {
+            cluster.run(3000);
+            cluster.awaitProgress(3000);
+            led.add(cluster.leader());
+            cluster.leader().pause(SimulatedCluster.millis(1500));
+        }
+        assertThat(led).hasSameSizeAs(cluster.machines);
+    }
+
+    private static void restore(SimulatedMachine machine, byte[] backup) {
+        machine.diskIsCopy = true;
+        restart(machine, backup);
     }
 
     /** Commits on the leader and one follower only; then the leader dies, and the follower's disk forgets. */

@@ -2,6 +2,7 @@ package tipfleet.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -103,7 +104,8 @@ final class SimulatedMachine {
                     logThread,
                     quickThread,
                     (peer, envelope) -> later(() -> cluster.transmit(name(), peer, envelope)),
-                    new Random(cluster.random.nextLong()));
+                    new Random(cluster.random.nextLong()),
+                    () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(timeline.now()));
             try {
                 member = new RaftMember(group, host, client);
             } catch (IOException e) {
