@@ -220,7 +220,7 @@ final class Base implements AutoCloseable {
     private Batch ingest(Batch batch) throws RocksDBException {
         try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
             // The writer drops its file from the page cache, and queries would have to wait for the disk.
-            ReadAhead.start(batchFile, 0, batchFile.toFile().length());
+            ReadAhead.load(batchFile);
             db.ingestExternalFile(List.of(batchFile.toString()), ingestion.setMoveFiles(true));
         }
         progress = batch.progress();

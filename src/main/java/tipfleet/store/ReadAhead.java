@@ -4,6 +4,8 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -11,13 +13,16 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import tipfleet.node.Libc;
 
-/** Asks the kernel to fetch part of a file into the page cache, without waiting. It is advice: a refusal is ignored. */
+/** Asks the kernel to fetch files into the page cache. It is advice: a refusal is ignored. */
 final class ReadAhead {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int POSIX_FADV_WILLNEED = 3;
 
     /** Linux cuts one request down to the disk's read-ahead window, which is rarely less than this. */
     private static final long REQUEST_BYTES = 128 * 1024;
+
+    /** A query's read waits behind this much at most, which takes a disk a millisecond or a few. */
+    private static final long PIECE_BYTES = 1 << 20;
 
     private static final MethodHandle OPEN = Libc.function(
             "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
@@ -27,7 +32,25 @@ final class ReadAhead {
 
     private ReadAhead() {}
 
-    /** It opens the file for itself, since the JDK does not tell a channel's descriptor. */
+    /**
+     * Fetches a whole file, and waits for each piece before it asks for the next. Asked for all at once, a large file fills
+     * the disk's queue, and every other read waits for it.
+     */
+    static void load(Path file) {
+        try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
+            long length = in.length();
+            for (long position = 0; position < length; position += PIECE_BYTES) {
+                long bytes = Math.min(PIECE_BYTES, length - position);
+                start(file, position, bytes);
+                in.seek(position + bytes - 1);
+                int _ = in.read();
+            }
+        } catch (IOException _) {
+            // Whoever needs the bytes will meet the fault, and report it.
+        }
+    }
+
+    /** Does not wait. It opens the file for itself, since the JDK does not tell a channel's descriptor. */
     static void start(Path file, long position, long length) {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY_CLOEXEC);
