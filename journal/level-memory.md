@@ -38,10 +38,41 @@ touch, and peaked at 1,655. The store ended at 21 GB, five times the cap, which 
 
 None of 5.6 million requests failed or was wrong. But the waits were poor: p99 12 ms, and 733 ms in the worst 10 s, with
 1,703 refusals that a retry mended. Other benchmarks were writing to the same disk, and tests ran on the client's core.
-We did not find out how much of it is the replica's.
+[Below](#the-long-waits-came-with-each-merge) is a cause that was the replica's.
 
 In the first run, requests stalled for up to 2 s once the history had outgrown the cap. Reads from disk then still
 ran on the one query loop, and the client shared a core with the feed.
+
+## The long waits came with each merge
+
+We ran the same load for 17 minutes on `a36b2b6`, and read the kernel stack of every blocked thread each 10 ms. There was no control
+group this time: a script dropped all but the replica's newest 3 GB of files from the page cache every 10 s. That gives cold reads, but not
+the kernel's own reclaiming.
+
+We expected the coordinator's syncs on the shared disk, or the collector. No query was refused, and no safepoint took over 19 ms.
+From the eighth minute, waits of 60 to 155 ms came about every 95 s, which is one batch. In them the query loop was in `pread`, and in the two that we looked
+into, the disk read over 200 MB within a second.
+
+RocksDB's writer drops a new table from the page cache, and its Java binding has no switch for that. So the merge asked for the whole
+table back, all at once, and the loop's next cold read queued behind it. Too few queries were cold for the readers to have taken over.
+
+| Option | |
+| --- | --- |
+| Do not read the table back | Every account in it would then be a cold read. Not tried. |
+| Send queries to the readers during a merge | Cold queries would still wait, and four of them would hold up the rest. Not built. |
+| **Read it back a megabyte at a time, and wait for each** (`91cefb5`) | Only the merging thread waits. |
+
+Runs of 200 s at 3,000 requests/s, with a block every second and all but the newest 300 MB dropped every 5 s, on a machine at a load of 20 to 66:
+
+| In order | before | after | before | after |
+| --- | --- | --- | --- | --- |
+| Longest wait at each merge, ms | 9, 127, 239, 144, 131, 95 | 9, 7, 13, 11, 15 | 7, 175, 119, 385, 165 | 14, 22, 14, 9, 14 |
+| p99, and in the worst 10 s | 9.6, 193 | 5.3, 13 | 9.2, 242 | 5.2, 12 |
+| p99.9 | 170 | 15 | 207 | 15 |
+
+A first merge never stalled, and nor did any in a trial that kept the tables cached: it takes an older table that is cold. We did not repeat the
+31 minutes under a real cap, so this is a likely cause of the 733 ms, and perhaps not the only one. A cold read still stops the loop for as long as
+a disk that others keep busy makes it wait.
 
 ## A held tip, at full size
 
