@@ -131,6 +131,7 @@ coordinators, moving their folders, and `chown -R` on one at a time made no lead
 - `chown -R` on most coordinators at once [cannot be told from a restore](restored-logs.md#options). Waiting is the safe mistake.
 - `scripts/simulate forks 40000` fails seed 22050, with a standstill of 3.16 s. A stuck replica was benched 2.4 s after most held the block. A second
   straggler then took 1.55 s of its own grace on the fork. P4 allows that, but the trial allows it only if that replica is benched, and we have not loosened it.
+- During a roll call, a new replica on an empty disk counts as one of those whose joining the log has lost, since a wiped one looks the same.
 - A burst counts as a lasting crowd at once if not even a health check has come since the last crowd. Ending a crowd after a silence would
   also end it during a slow machine's wait for the gate.
 - The feed's first JSON block can take over 2 s on one core: see [feed.md](feed.md#time).
