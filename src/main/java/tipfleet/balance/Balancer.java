@@ -151,7 +151,7 @@ public final class Balancer {
 
         @Override
         protected void responded(Response response, long nowMicros) {
-            target.probing = false;
+            target.probeEnded(nowMicros);
             trust(target);
             if (response.status() != 200) {
                 eject(target);
@@ -163,13 +163,14 @@ public final class Balancer {
 
         @Override
         protected void unanswered(Failure reason, long nowMicros) {
-            target.probing = false;
+            target.probeEnded(nowMicros);
             eject(target);
         }
 
         /** A replica that has sent anything meanwhile is busy, and taking it out would only overload the others. */
         @Override
         protected void slow(long nowMicros) {
+            target.probeOverdue = true;
             if (target.heardMicros < sentMicros) {
                 eject(target);
             }

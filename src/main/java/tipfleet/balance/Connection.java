@@ -65,6 +65,9 @@ final class Connection extends ByteToMessageDecoder {
         long nowMicros = owner.nowMicros();
         target.heardMicros = nowMicros;
         Exchange exchange = current;
+        if (exchange != null) {
+            exchange.begun = true;
+        }
         Response response = Response.read(in, exchange != null && exchange.isHead());
         if (response == null) {
             return;

@@ -16,6 +16,7 @@ public abstract class Exchange {
     public final String path;
     public final long sentMicros;
     private boolean ended;
+    boolean begun;
 
     protected Exchange(Target target, String path, long sentMicros) {
         this.target = target;
@@ -25,6 +26,11 @@ public abstract class Exchange {
 
     public final boolean hasEnded() {
         return ended;
+    }
+
+    /** Whether any of the response has arrived. */
+    public final boolean hasBegun() {
+        return begun;
     }
 
     final void end(Response response, long nowMicros) {

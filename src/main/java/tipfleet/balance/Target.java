@@ -18,10 +18,12 @@ public final class Target {
     private final Set<Connection> open = new LinkedHashSet<>();
     private final Deque<Connection> idle = new ArrayDeque<>();
     private boolean retired;
+    private long pastOverdueMicros;
 
     boolean inRotation;
     boolean doubted;
     boolean probing;
+    boolean probeOverdue;
     long heardMicros = Long.MIN_VALUE / 2;
     long probedMicros = Long.MIN_VALUE / 2;
 
@@ -45,6 +47,11 @@ public final class Target {
         return heardMicros;
     }
 
+    /** The time that its slow health checks have taken, in all, with the one that is out. */
+    public long overdueMicros(long nowMicros) {
+        return pastOverdueMicros + (probeOverdue ? nowMicros - probedMicros : 0);
+    }
+
     /** See {@link Balancer#doubt}. */
     public boolean isDoubted() {
         return doubted;
@@ -54,6 +61,12 @@ public final class Target {
     public void writeRequestStart(ByteBuf out, String method, String path) {
         out.writeCharSequence(method, ISO_8859_1);
         out.writeByte(' ').writeBytes(path.getBytes(ISO_8859_1)).writeBytes(versionAndHost);
+    }
+
+    void probeEnded(long nowMicros) {
+        pastOverdueMicros = overdueMicros(nowMicros);
+        probing = false;
+        probeOverdue = false;
     }
 
     int outstanding() {

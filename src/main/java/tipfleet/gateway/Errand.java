@@ -60,8 +60,7 @@ abstract class Errand {
 
     /** With no attempt that is likely to answer: asks the best replica there is, waits for one, or refuses. */
     final void askOrRefuse(long nowMicros) {
-        long waitingSince = Math.min(arrivedMicros, upstream.lastServingMicros(nowMicros));
-        if (attempts() == MAX_ATTEMPTS || nowMicros - waitingSince >= PATIENCE_MICROS) {
+        if (attempts() == MAX_ATTEMPTS || isOutOfPatience(nowMicros)) {
             end();
             recipient.refused();
             return;
@@ -77,6 +76,10 @@ abstract class Errand {
             }
             ask(target, nowMicros);
         }
+    }
+
+    final boolean isOutOfPatience(long nowMicros) {
+        return nowMicros - Math.min(arrivedMicros, upstream.lastServingMicros(nowMicros)) >= PATIENCE_MICROS;
     }
 
     /** A replica that has given no cause for doubt, to this request or any other. */

@@ -34,7 +34,7 @@ final class HedgedRead extends Errand {
         if (hasEnded()) {
             return;
         }
-        if (running.stream().allMatch(attempt -> attempt.silenceMicros(nowMicros) >= DEAD_SILENCE_MICROS)) {
+        if (running.stream().allMatch(attempt -> attempt.isHopeless(nowMicros))) {
             askOrRefuse(nowMicros);
         } else if (running.getLast().isLate(nowMicros)) {
             running.forEach(attempt -> upstream.balancer.doubt(attempt.target));
@@ -53,7 +53,7 @@ final class HedgedRead extends Errand {
     private void hedge(long nowMicros) {
         long stalledMicros = upstream.hedging.delayMicros() + HEALTH_CHECK_MICROS;
         boolean working = isRpc() && running.stream().anyMatch(at -> at.silenceMicros(nowMicros) < stalledMicros);
-        Target target = working || attempts() > MAX_HEDGES ? null : freshTarget();
+        Target target = working || attempts() > MAX_HEDGES || isOutOfPatience(nowMicros) ? null : freshTarget();
         if (target != null && upstream.hedging.tryHedge()) {
             upstream.metrics.hedges.inc();
             ask(target, nowMicros);
@@ -62,8 +62,11 @@ final class HedgedRead extends Errand {
 
     /** One replica's chance to answer. */
     final class Attempt extends Exchange {
+        private final long overdueBeforeMicros;
+
         Attempt(Target target, long nowMicros) {
             super(target, call.target(), nowMicros);
+            overdueBeforeMicros = target.overdueMicros(nowMicros);
         }
 
         long lateAtMicros() {
@@ -78,6 +81,19 @@ final class HedgedRead extends Errand {
         void turnedLate(long nowMicros) {
             upstream.balancer.doubt(target);
             advance(nowMicros);
+        }
+
+        private boolean isHopeless(long nowMicros) {
+            return silenceMicros(nowMicros) >= DEAD_SILENCE_MICROS
+                    || (isOutOfPatience(nowMicros) && seemsLost(nowMicros));
+        }
+
+        /**
+         * A replica behind a lossy link is heard from often, while TCP may hold one request back for seconds. Its health
+         * checks tell it from one that is working on a long call: they are slow for most of the wait.
+         */
+        private boolean seemsLost(long nowMicros) {
+            return !hasBegun() && 2 * (target.overdueMicros(nowMicros) - overdueBeforeMicros) > nowMicros - sentMicros;
         }
 
         private long silenceMicros(long nowMicros) {

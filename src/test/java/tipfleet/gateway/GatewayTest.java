@@ -82,6 +82,16 @@ class GatewayTest {
     }
 
     @Test
+    void queryThatIsLostOnALossyLinkIsRefusedBeforeItsAttemptTimesOut() throws IOException {
+        gateway.setReplicas(List.of(first.address()));
+        awaitReady(1);
+        first.mood = Mood.LOSSY;
+
+        assertThat(send(TIP).at("/error/code")).isEqualTo("no_replica");
+        assertThat(first.isKeepingAQuery()).isTrue();
+    }
+
+    @Test
     void queryThatEveryReplicaRefusesGoesRoundOnlySoOften() throws IOException {
         first.mood = Mood.REFUSING;
         second.mood = Mood.REFUSING;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.balance.ReplicaAddress;
 import tipfleet.net.Transport;
@@ -30,6 +31,8 @@ final class ScriptedReplica implements AutoCloseable {
         BABBLING,
         /** Keeps each query until {@link #answerKept}. */
         WORKING,
+        /** As behind a lossy link: it keeps each query, and its health checks are slow, but it is never long silent. */
+        LOSSY,
         UNREADY,
         PAUSED
     }
@@ -72,6 +75,10 @@ final class ScriptedReplica implements AutoCloseable {
         return ReplicaAddress.resolve(URI.create("http://127.0.0.1:" + port));
     }
 
+    boolean isKeepingAQuery() {
+        return kept.stream().anyMatch(Channel::isOpen);
+    }
+
     void answerKept() {
         kept.forEach(channel -> respond(channel, 200));
     }
@@ -88,12 +95,16 @@ final class ScriptedReplica implements AutoCloseable {
             channel.closeFuture().addListener(_ -> connections.remove(channel));
         }
         Mood now = mood;
+        if (healthCheck && now == Mood.LOSSY) {
+            channel.eventLoop().schedule(() -> respond(channel, 200), 115, TimeUnit.MILLISECONDS);
+            return;
+        }
         switch (healthCheck && now != Mood.UNREADY && now != Mood.PAUSED ? Mood.ANSWERING : now) {
             case ANSWERING -> answer(channel, target);
             case REFUSING, UNREADY -> respond(channel, target.equals("/rpc") ? 429 : 503);
             case HANGING_UP -> channel.close();
             case BABBLING -> write(channel, "SSH-2.0\r\n\r\n");
-            case WORKING -> kept.add(channel);
+            case WORKING, LOSSY -> kept.add(channel);
             case PAUSED -> {}
         }
     }
