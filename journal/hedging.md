@@ -74,3 +74,10 @@ For the earlier runs, with no gateway:
 - A stall of the gateway's own machine cannot be hedged. It belongs on a machine without a quota.
 - With no stalls, up to 0.15 ms more at p99 in [the comparison](../docs/gateway.md#figures). Another run of it shared its cores with a build: the gateway had a p99 of 2.8 ms and a
   p99.9 of 57 ms under stalls, and 31,600 requests/s against 22,200 and 33,000.
+
+## A lossy link
+
+The independent check dropped a quarter of the packets between nodes, and a few refusals took 2.05 to 2.17 s. The gateway gave an attempt up only when its replica
+was silent on every connection, and such a replica never is. A plain deadline would make a long JSON-RPC call, or a large page, impossible to get. So after 1 s an attempt
+is also given up if none of its answer has come and its replica's health checks were slow for most of the wait. Our first test for this would have passed without the fix, since its
+replica fell silent in the end; the one kept fails without it.
