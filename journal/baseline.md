@@ -38,6 +38,20 @@ failed, and every replica served.
 Four times the rate and a third of the wait, for 60 ms more tip lag at the median. The shorter run meets other forks and has
 less history, so its rates cannot be compared with the table above.
 
+## Against `91cefb5`: overload control, and the work since 0.1.0
+
+The same command and method. No answer was wrong. Among five replicas no request failed, and every replica served.
+
+| In order | baseline | new | baseline | new | baseline | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| Wait, p99 in the worst 10 s, ms | 56 | 1.6 | 8.6 | 1.7 | 7.0 | 2.0 |
+| Tip lag, p50 and p99, ms | 232, 307 | 171, 187 | 130, 154 | 318, 604 | 120, 146 | 163, 179 |
+| Requests/s on one core | 900 | 20,000 | 2,100 | 20,000 | 3,400 | 15,000 |
+| The machine's CPU seconds | 910 | 640 | 868 | 677 | 868 | 607 |
+
+At the medians that is a fifth of the wait and nine times the rate, for 40 ms more tip lag. The ratio of rates flatters: the baseline's p99 is close to
+the 10 ms goal at any rate, so its result is largely chance, and it reached 4,000 in the table above.
+
 ## A first attempt that measured nothing
 
 The first full run was on the build machine at a load of 55 to 60. It had no wrong answer, but 297,527 requests failed and

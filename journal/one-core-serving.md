@@ -131,3 +131,10 @@ leave the warm path as it was. They were at nice 5 here, and are now at 7, which
 
 The store then began to preload its newest files at a start. With both, two runs gave 2.0 and 2.5 times PostgreSQL's cold balances, and 4.2 and 4.1
 times its cold history pages. The history was about the size of the preload, so most of that gain is the store's.
+
+## The whole comparison, again
+
+`91cefb5` against the run that the docs had before, on the shared machine, one run each. Balances went from 0.70 to 0.82 of nginx and from 2.6 to 2.9 times
+PostgreSQL, and history pages from 3.6 to 4.2 times. Three figures fell: `/v1/tip` from 0.96 to 0.85 of nginx, the rate with the tip check from 1.04 to 0.92 of
+that without, and cold balances from 2.5 to 2.1 times PostgreSQL. The first two are inside the spread of the rounds. Cold rates fell to between a third and a half,
+for PostgreSQL and the replica alike. We read no change into any of it.
