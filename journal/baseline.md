@@ -50,7 +50,28 @@ The same command and method. No answer was wrong. Among five replicas no request
 | The machine's CPU seconds | 910 | 640 | 868 | 677 | 868 | 607 |
 
 At the medians that is a fifth of the wait and nine times the rate, for 40 ms more tip lag. The ratio of rates flatters: the baseline's p99 is close to
-the 10 ms goal at any rate, so its result is largely chance, and it reached 4,000 in the table above.
+the 10 ms goal at any rate, so its result is largely chance, and it reached 4,000 in the table above. The new code's
+rate was lower in the next three runs, below.
+
+## Whether anything got slower since 0.1.0
+
+The same command, alternately with the release (`2ba8839`), in two sets. No answer was wrong, and among five replicas no request failed.
+
+| Three runs each | 0.1.0 | `a36b2b6` | 0.1.0 | `3a39e88` |
+| --- | --- | --- | --- | --- |
+| Wait, p99 in the worst 10 s, ms | 2.56, 1.80, 2.35 | 1.65, 1.99, 1.71 | 2.06, 1.88, 1.76 | 1.70, 1.63, 1.74 |
+| Tip lag, p50, ms | 297, 174, 177 | 309, 173, 168 | 273, 175, 174 | 170, 159, 170 |
+| Tip lag, p99, ms | 631, 194, 182 | 602, 196, 187 | 617, 195, 184 | 188, 193, 179 |
+| Thousands of requests/s on one core | 18.7, 15.6, 20.0 | 16.2, 16.8, 15.6 | 11.8, 16.2, 16.2 | 11.8, 16.2, 11.8 |
+| One core at 20,000/s: p99, ms | 223, 81, 8.5 | 141, 11, 680 | 14, 13, 12 | 34, 120, 379 |
+
+Waits and lag are no worse. The one-core median is lower in both sets, though inside the release's range, and the p99 at 20,000/s is worse in
+four pairs of six. So we measured the cost of a request with `bench/one-core.sh --parts WAITS`, three runs each. wrk's rate while importing was 37,000, 39,500
+and 38,000 for the release, and 43,300, 35,800 and 44,300 for `a36b2b6`. At 15,000/s queries took 51 to 55% of the core, against 48 to 52%. A request is no
+dearer, then, but slower recovery from a burst near the limit is not ruled out.
+
+The search is a poor instrument. Its fourth step failed in 11 of these 12 runs, even at 12,500/s, so something in the seeded ledger's schedule probably falls
+there. We did not find out what.
 
 ## A first attempt that measured nothing
 
