@@ -1,16 +1,18 @@
 # The final check, by a second model
 
-A second model, which wrote none of the product, recorded what clients sent and got while nodes failed, and held the
-record against each promise. Local runs were pinned to cores of their own on a 32-core machine whose disk and other cores
-were shared, so times are upper figures. The last fleet checked is `ffd703e`, and the last checker `7d69c97`.
+This is model-checked work. A second model, which wrote none of the product, recorded what clients sent and got while nodes failed,
+and held the record against each promise. The last code checked is `3a39e88`. Local runs had 6 or 7 cores of their own on a 32-core
+machine whose disk and other cores were shared, so times are upper figures.
 
-**Its eleven main runs, on one machine and on 13, broke no promise in 5.6 million answers. The check as a whole is not clean:**
+**On `3a39e88`, none of 10.4 million answers was wrong, older than an earlier one, or given by a cut-off replica. The check as a whole is not clean:**
 
 | Finding | State |
 | --- | --- |
-| [Old disks on every coordinator node](#old-disks) moved the tip back, in three ways | One is fixed. Two remain, and break P2 and P5 as they are worded. [The promises](../docs/promises.md) now state them. |
-| [The soak](#the-soak) broke P3's 2 s and `SERVICE` just after two restarts of the whole fleet | The warm-up was changed, and [the same soak](#the-soak-again) then passed, in its one run. |
-| The soak's seven P4 alarms were [false](#false-alarms-for-p4) | A defect of `tipfleet check`, fixed. The first fix was too lax in one case, which is fixed too. |
+| [A replica's memory](#memory-threads-and-descriptors) rose by about 4 MiB a minute to the end of all four soaks | **Open.** It may be a cache that is still filling. That was not shown. |
+| [The tip caught up 5.5 s after one fault](#the-one-alarm-for-p4) of the 170 timed in the soaks | **Stands.** It was waiting for a lower branch, as [P4](../docs/promises.md) allows here. |
+| [A rolled-back volume snapshot](#restored-coordinator-disks) moves the tip back | **Open**, and stated in the promises, with two remedies that both worked. |
+| Two other restores moved the tip back, and a third ended a healthy coordinator node | Fixed. The same scripts and seeds now pass. |
+| Under 25% packet loss, five refusals by a gateway took 2.05 to 2.17 s | Fixed. With the same seeds, the slowest took 1.68 s. |
 
 ## What is promised
 
@@ -22,200 +24,148 @@ were shared, so times are upper figures. The last fleet checked is `ffd703e`, an
 | P4 | A failed replica stops holding the tip within 3 s, and the tip catches up within 5 s, even if the leader fails too. | promises |
 | P5 | A tip is never lost or moved back, and an abandoned one can be exported. | promises |
 | Service | With a quorum and half the replicas, the fleet is never silent for 3 s. Healed nodes return, and none ends by itself. | promises |
+| Gateway | The promises hold through it, and it hides refusing, dead and paused replicas. | [gateway](../docs/gateway.md) |
 | Pages | A cursor works on any replica with no gap or repeat, and gets 409 once its block is abandoned. | [API](../docs/api.md) |
 | Stream | `tip` is the body of `/v1/tip`; `fork` precedes each switch and names the common ancestor; `Last-Event-ID` resumes. | API |
-| Overload, damage | Both end in a refusal, never in a wrong answer. | API |
-| JSON-RPC | A batch is answered from one tip, with the documented error codes. | [Ethereum](../docs/ethereum.md) |
-| Feed | Posting a known block again is 202 and never moves the head. A wiped feed carries on. | [publishing](../docs/publishing.md) |
-| Coordinator | A leader steps aside for a full disk or a lost feed. | [coordinator](../docs/coordinator.md) |
-| Restarts | A node's `command` starts it on its own, an empty or an old folder. | [operations](../docs/operations.md) |
+| Caching, overload | A 304 names the present tip. Overload ends in a refusal, never in a wrong answer. | API |
+| JSON-RPC | A batch is answered from one tip. | [Ethereum](../docs/ethereum.md) |
+| Feed | Posting a known block again never moves the head. A wiped feed carries on. | [publishing](../docs/publishing.md) |
+| Restores | One old coordinator disk recovers by itself. If most are copies, the leader waits for the feed and every replica. | [coordinator](../docs/coordinator.md) |
+| Upgrades | Release 0.1.0's data opens, and nodes can be upgraded and taken back one at a time. | [operations](../docs/operations.md) |
 
 ## Method
 
-The recorder and checker are Python scripts that share nothing with the project, and are not kept in it. They post a JSON
-block of up to 9,000 transactions every 250 ms. Some blocks fork 1 to 6 deep or return to an abandoned branch, and
-abandoned transactions come back in other blocks. Three clients and one stream read from each replica, ready or not, on
-one clock. At the end, the whole chain and every abandoned tip are exported and compared.
+The publisher, recorder, model and checker are Python scripts that share nothing with the project, and are not kept in it. They post a
+JSON block every 250 ms, most with about 60 transactions and a few with 2,400. About one in eleven forks 1 to 6 deep or returns to an
+abandoned branch. Clients on one clock send some 2,400 requests a second, to each replica, ready or not, and through the gateways.
+They also pipeline, follow cursors, resume streams and leave without their answers. At the end, the whole chain and a sample of
+abandoned tips are exported and compared.
 
-Limits and seeds were fixed before each run, and no failed run was repeated on the same code. A trial of five episodes
-had no violation. Nine errors were then planted in its record: a balance, a JSON-RPC result, one byte, a stale tip, a
-missing `fork` event, a malformed refusal, a slow refusal, an answer while cut off, and a held tip. All were reported,
-once the held tip no longer erased the planted answer.
+On one machine, each of 5 replicas, 3 coordinator nodes, the feed and 2 gateways has its own network namespace. Nodes use mutual TLS and
+an ext4 volume each, and a power loss drops unsynced writes. P4's time runs from the fault until a client sees the first block
+published after it, or a newer one.
 
-P4's time runs from the fault until a client sees the first block published after it, or a newer one.
+Fourteen errors were planted in a clean record, one at a time, and each was reported. They include one added space, a stale tip 0.1 ms
+after a newer one, a missing `fork` event, a slow refusal, answers while cut off, and a held tip.
 
-## One machine
+No run that broke a promise was repeated to get a pass. Three runs were cut short by mistakes in the scripts. One rule was wrong: it forbade
+events on an open stream while the gateway could hear replicas but not send to them, and so flagged nine events in the first two soaks.
+It was narrowed to leave out that case alone. The same records then passed, and the planted errors were still caught.
 
-Each run has 5 replicas, 3 coordinator nodes and the same 34 episodes, in the seed's order:
+## The runs on `3a39e88`
 
-- 12 kill, pause or cut off replicas, one way too; 7 of them fail the leader as well, up to 1.05 s later.
-- 8 give two or three coordinator nodes old disks, some with a lagging third node, a restart of everything, and old or
-  wiped replica disks.
-- 14 take the quorum away, part the leader from the feed or two replicas, fill one or two coordinator disks, wipe a node
-  of each role, damage files that a wiped replica then copies, corrupt block packets, flood a replica, stop nodes,
-  or kill everything.
+| Run | Mode, seed | Answers | P4: faults, median, worst | P3: last answered request, after the cut | Slowest refusal: replica, gateway | Alarms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Soak, 31 min, 172 episodes | lease, 4471920 | 3,683,691 | 89, 1.17, 2.20 s | 1.15 s | 0.70, 1.39 s | [1](#the-one-alarm-for-p4) |
+| Soak, 32 min, 157 episodes | confirm, 6018847 | 3,452,202 | 81, 0.61, 1.42 s | none | 0.72, 1.42 s | 0 |
+| 13 machines | lease, 352816 | 370,037 | 6, 1.72, 2.17 s | 1.08 s | 0.21, 1.02 s | 0 |
+| 13 machines | confirm, 806135 | 250,792 | 7, 0.94, 1.25 s | none | 0.71, 1.29 s | 0 |
+| Storm | lease, 771203 | 611,195 | | 1.18 s | 0.90, 1.64 s | 0 |
+| Storm | confirm, 150988 | 554,103 | | none | 0.79, 1.68 s | 0 |
+| Twelve restores, in four runs | both | 534,978 | 1, 0.48 s | | 0.90, 1.11 s | 0 |
+| From 0.1.0 node by node, back, and all at once | lease, 90417 | 608,391 | 3, 1.93, 1.94 s | | 1.00, 1.03 s | 0 |
+| `up` on the folder of a killed 0.1.0 | lease, 43 | 73,286 | 2, 1.06, 1.09 s | | 0.31, 0.05 s | 0 |
+| Floods of 200 to 9,000 connections, at a replica and a gateway on one core | lease, 36 | 299,402 | | | 1.37, 1.94 s | 0 |
 
-| | A | B | C | D | E | F | G | H |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Commit | `5173290` | `1b98777` | `dc38ced` | `dc38ced` | `c05c37c` | `c05c37c` | `ffd703e` | `ffd703e` |
-| Mode | lease | confirm | lease | confirm | lease | confirm | lease | confirm |
-| Seed | 61873 | 29054 | 947201 | 355108 | 118342 | 664019 | 402917 | 783560 |
-| Cores | 4 | 5 | 5 | 4 | 5 | 8 | 6 | 6 |
-| Answers equal to the model | 630,320 | 455,931 | 631,240 | 326,063 | 612,253 | 496,689 | 597,994 | 473,029 |
-| Tips, branch switches | 1,556, 131 | 1,564, 116 | 1,670, 119 | 1,827, 127 | 1,476, 96 | 1,491, 96 | 1,499, 114 | 1,603, 125 |
-| P3: last answered request, after the cut | 1.17 s | none | 1.15 s | none | 1.15 s | none | 1.14 s | none |
-| Slowest reply of a running replica | 1.18 s | 0.79 s | 0.95 s | 1.34 s | 0.81 s | 0.97 s | 0.94 s | 0.73 s |
-| P4: median and worst of 12 | 1.17, 1.82 s | 0.56, 1.26 s | 1.18, 1.81 s | 0.70, 1.94 s | 1.17, 1.75 s | 0.60, 1.32 s | 1.19, 1.86 s | 0.61, 1.20 s |
-| Abandoned tips exported, all intact | 395 | 365 | 338 | 367 | 298 | 290 | 323 | 397 |
-| Violations | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+- **A soak** kills, pauses and cuts off replicas, one way too, often with the leader. It takes the quorum away, cuts off gateways, and gives
+  each role wiped and old disks. One replica, one coordinator node and one gateway never restart; the rest lose power together about every three minutes.
+- **The 13 machines** were virtual: seven one-core replicas, three coordinator nodes, the feed, a gateway and a client. Each run had six or eight
+  partitions, four of them one way, and two power losses of the fleet. After the second, the coordinator came back from backups, and the two replicas
+  that knew best started 21 s late. The fleet served 7 to 22 s after its last node's start. Datagrams between the hosts showed when each fault
+  really began, with clocks within 24 ms. All five runs on machines took 8 core-hours.
+- **A storm** drops 5% and 25% of all packets. Then every node fails on a schedule of its own, and coordinator nodes come back from any earlier backup.
 
-## Thirteen machines
+Earlier commits had two more soaks (`91cefb5`, 7.2 million answers), three runs on machines, and two runs of
+`tipfleet chaos --power-loss --duration 6m` (`a36b2b6`, seeds 8830417 and 2219063, one in each mode, 2.3 million answers). None broke a promise.
 
-Eight one-core replicas, three coordinator nodes, the feed and a client each had a virtual machine, with mutual TLS, for
-about 11 core-hours. Partitions dropped packets between machines, and power loss dropped unsynced writes. Datagrams sent
-every 50 ms between the hosts showed when each fault really began.
+Three things were slow, but within what is promised. A wiped replica took up to 81 s to return late in a soak, against a limit of 120 s. A
+gateway refused for up to 2 s after its links to all replicas had healed. With 20 or 150 clients on a 26 MB page (`a36b2b6`), refusals
+took up to 2.6 s, and a replica closed many connections in mid-answer.
 
-| | M1 | M2 | M3 |
-| --- | --- | --- | --- |
-| Commit, mode, seed | `5173290`, lease, 730211 | `1b98777`, confirm, 190557 | `dc38ced`, lease, 86413 |
-| Partitions (one-way), power losses (of everything) | 7 (4), 3 (2) | 5 (3), 3 (2) | 4 (2), 2 (2) |
-| Answers equal to the model | 957,853 | 200,611 | 263,368 |
-| P3: last answered request, after the cut | 1.10 s | none | 1.27 s |
-| P4: faults timed, worst | 7, 1.78 s | 5, 1.42 s | 3, 2.03 s |
-| Every replica back after a power loss of everything | 11.6 s; **never** | 8.8 s; 11.0 s | 8.5 s; 8.6 s |
-| Abandoned tips exported, all intact | 344 | 160 | 136 |
+### The one alarm for P4
 
-The last power loss of each run brought all three coordinator nodes back with disks 10 s old. In M1 the check had not
-synced its backups, so all three logs came back empty, and the fleet refused as documented. M2 and M3 took their tips back
-from the replicas. Nothing else was reported.
+The check demands that 5 s after a fault, clients see the newest block accepted within 4 s of it. Once they saw it after 5.50 s. A replica
+and the leader had been paused. The tip had let go after 1.7 s and caught up. From 3.6 s the ledger forked three times, and its new branch
+stayed lower than the tip until 5.3 s. The tip stood still for 2.0 s, though all live replicas held each block within 0.2 s.
 
-## Old disks
-
-These six runs came from reading `RollCall` for cases that it would miss. In each, everything is killed, all three
-coordinator disks go back, and the replicas that know better start late. There are five replicas, under leases.
-
-| Commit | The replicas that start first | The rest follow after | Result |
-| --- | --- | --- | --- |
-| `5173290` | 2 with old disks | 12 s | **2,181 observations of a tip 33 blocks back.** The roll call gave up after 4 s. |
-| `5173290` | 3 with old disks | 2 s | Kept, though nothing in the code ensures it |
-| `dc38ced` | 2 with old disks | 12 s | Kept: the roll call no longer gives up |
-| `dc38ced` | 3 with **good** disks, cut off for the last 6 s | 15 s | **6,984 observations of older tips.** Epochs were used twice, and a tip served meanwhile could no longer be exported once the newer chain was adopted. |
-| `dc38ced` | 1 with a disk older than the backup, made while 2 were present | 15 s | Kept: it served nothing |
-| `dc38ced` | The same, with a disk as new as the backup | 15 s | **3,279 observations of a tip 127 blocks back** |
-
-The roll call takes every tip to have reached half of the fleet that the old log knew. But once replicas are gone, a tip
-needs only `--min-copies`, and the fleet may have grown since. No running node knows better in those cases. Only waiting
-for nearly all replicas would close the first, at a cost after every outage. So after restoring coordinator disks, start
-every replica before the coordinator nodes.
-
-## The soak
-
-`tipfleet chaos --power-loss --seed 5820417 --duration 31m` ran `1b98777` on 8 cores, under leases: 181 episodes and
-5,611,234 answers. P1, P2 and P5 were kept. **P3, P4 and `SERVICE` were reported broken.**
-
-After two of seven power losses of all or nearly all nodes, replicas kept ten requests waiting for 2.0 to 2.7 s, and
-11,218 requests failed despite retries while the fleet should have served. Nine cold JVMs shared the cores, and the
-replicas were serving while their warm-up, which took 19 to 33 s, still ran.
-
-To see whether that was new, a fresh fleet lost power eight times in a row, on each of two sets of 8 cores:
-
-| | `72ca673` | `c05c37c` |
-| --- | --- | --- |
-| Serving after the last node's start | 9.6 to 14.3 s | 5.2 to 8.7 s |
-| Slowest refusal | 0.98 s | 1.47 s |
-| Refusals as `overloaded` | 0 | 1,843 |
-| Violations in 16 restarts | 0 | 0 |
-
-So replicas now return sooner and colder, but this did not reproduce the failure. The soak's two bad restarts were also
-its slowest, so other work on the machine may have had a part; that was not measured. On real machines, with a core for
-each replica and a lighter load, no reply took a second.
-
-### False alarms for P4
-
-All seven lay in an outage of the feed, and by the replicas' logs none held the block until the feed was back. The checker
-had set aside three of the five logs for the whole run, as it does when a clock step is followed by any later restart. It
-then assumed that those three held each block after 2 s. Given the same record without the clock steps, in none of which
-a replica started, it uses all five logs and finds P4 kept. Over 69 faults, a replica let go after 0.98 s at the median and
-1.67 s at worst.
-
-Since `c1ca68e`, the assumed 2 s begin only after a time in which the tip may wait. That checker finds P4 kept in the same
-record, and reports P3 and `SERVICE` as before. To see whether it had become lax, six held tips were planted in made-up
-records, each with all five logs and with only two:
-
-| The tip is held | `c05c37c` | `c1ca68e` | `7d69c97` |
-| --- | --- | --- | --- |
-| 6 s, with no fault | caught | caught | caught |
-| 6 s, from 3 s after an outage of the feed, or from its end | caught | caught | caught |
-| 6 s, from the return of a quorum | caught | caught | caught |
-| 10 s, and the feed dies after 3 s | caught | caught | caught |
-| 10 s, and the feed dies after 1.5 s | caught | **missed with two logs** | caught |
-
-`7d69c97` ends the excuse once any replica's log shows the block. The first soak's record was gone by then. With logs set
-aside, the checker still guesses 2 s for an import; with all of them, neither change has any effect.
+So no fault held the tip, and the wait is the one for a lower branch that the promises describe. But it is a fourth reason to wait,
+beside a lost quorum, too few copies and most replicas lacking the block. Who reads P4 with only those three must count it as broken here.
 
 ### Memory, threads and descriptors
 
-Each cell is the highest sample of any node in that role, in each sixth of the soak.
+These processes lived through the whole soak. Each cell is the highest sample in an eighth of it. Memory is anonymous and shared, in MiB.
 
-| | 1 | 2 | 3 | 4 | 5 | 6 |
-| --- | --- | --- | --- | --- | --- | --- |
-| Replica: anonymous MiB | 312 | 329 | 326 | 322 | 329 | 354 |
-| Replica: threads | 57 | 59 | 62 | 63 | 62 | 60 |
-| Replica: descriptors | 1,837 | 2,826 | 3,200 | 3,219 | 3,225 | 3,227 |
-| Coordinator: anonymous MiB | 199 | 196 | 196 | 192 | 222 | 187 |
-| Coordinator: threads | 44 | 46 | 45 | 44 | 46 | 44 |
-| Coordinator: descriptors | 85 | 84 | 84 | 83 | 85 | 84 |
-| Feed: anonymous MiB | 306 | 456 | 319 | 442 | 454 | 450 |
-| Feed: threads | 47 | 48 | 47 | 47 | 47 | 47 |
-| Feed: descriptors | 105 | 106 | 106 | 107 | 106 | 103 |
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **Replica: memory, lease** | 313 | 325 | 349 | 367 | 391 | 400 | 409 | 425 |
+| **Replica: memory, confirm** | 318 | 335 | 360 | 371 | 378 | 392 | 417 | 437 |
+| Replica: threads, lease | 53 | 53 | 61 | 61 | 61 | 65 | 64 | 64 |
+| Replica: threads, confirm | 55 | 54 | 54 | 54 | 55 | 58 | 58 | 59 |
+| Replica: descriptors, lease | 656 | 1,376 | 2,133 | 2,227 | 2,213 | 2,243 | 2,223 | 2,231 |
+| Gateway: memory, lease | 632 | 633 | 640 | 640 | 640 | 641 | 641 | 641 |
+| Gateway: memory, confirm | 627 | 636 | 636 | 636 | 637 | 637 | 637 | 637 |
+| Gateway: descriptors, lease | 204 | 212 | 186 | 214 | 159 | 191 | 190 | 183 |
+| Coordinator: memory, lease | 403 | 408 | 417 | 418 | 418 | 418 | 385 | 369 |
+| Coordinator: memory, confirm | 651 | 657 | 664 | 666 | 667 | 668 | 669 | 669 |
+| Feed: memory, lease | 545 | 579 | 582 | 593 | 589 | 589 | 594 | 594 |
 
-A replica's descriptors rise until its cache of 2,048 block files is full. No process lived longer than 302 s, so this
-shows that little grows across restarts, and would miss a slow leak.
+The gateway had 30 or 31 threads, the coordinator 48 to 50, and the feed 42 to 44. The coordinator had 85 or 86 descriptors, and the feed 97 to 116. A replica's descriptors
+rise until its cache of 2,048 block files is full.
 
-## The soak again
+**The replica's memory did not level off.** From the twelfth minute to the 29th its heap stayed at 180 MiB, while memory outside the heap and compiled code rose
+from 130 to 201 MiB, and from 145 to 203. RocksDB's cache of 256 MiB could account for that: blocks this small fill it slowly, and
+[with full-size blocks](level-memory.md) memory was level from the tenth minute. But the tables held under 40 MiB, so most of it would be from tables
+that compaction has replaced, and no metric shows the cache's size. A soak of two hours would tell a cache from a leak.
 
-Since `ffd703e`, a replica joins after 2,000 rounds of its warm-up or 9 s, where it waited 5 s. The rule only delays a
-replica's first report, so it cannot change an answer. No test covers it, and a starved replica still joins cold after 9 s.
+## Restored coordinator disks
 
-The same command ran `ffd703e` once, on 8 cores, while other work kept the whole machine 6 to 93% busy.
-**It kept every promise**, by its own checker and by that of `7d69c97`.
+Unless a row says otherwise, two replicas carry the tip on alone, everything loses power, and the coordinator's disks go back. The replicas that
+know nothing later start first, and the others at least 9 s after.
 
-| | `1b98777` | `ffd703e` |
+| Case | First result | Now |
 | --- | --- | --- |
-| Episodes, answers | 181, 5,611,234 | 195, 5,813,099 |
-| P3: requests kept waiting for over 2 s | 10 | 0 |
-| Requests that failed while the fleet should have served | 11,218 | 0 |
-| Refusals as `overloaded` | 17,507 | 769 |
-| Serving after seven power losses of all or nearly all nodes | 6.5 to 14.5 s | 6.0 to 9.5 s |
-| Longest warm-up | 33 s | 22 s |
-| P4: faults timed, median and worst | 69, 0.98 and 1.67 s | 83, 0.98 and 1.63 s |
+| `cp -a`, `cp -r`, `tar`, a copy over the folder, or `cp -p` of the log alone. Also with a lagging or wiped node, old replica disks, an election, a second power loss, or the same backup twice | Kept | Kept |
+| Replicas are paused or cut off across the restore; or all keep running; or nodes are restored in turn | Kept (`66dce9b`) | Not repeated |
+| The two were drained in the backup, and had returned to service since | **11,716 observations of an older tip** (`a36b2b6`) | Kept since `e25d362` |
+| The fleet grew after the backup, and no older replica had heard of it | **14,983** (`a36b2b6`) | Kept since `ff12102`, if the feed has its folder |
+| All are restored. Later one node gets a backup of the history that was given up | **One healthy node ended, and the other could not lead** (`ff12102`). A storm had found it. | Kept since `c221c56` |
+| Each whole volume is rolled back | **1,716, and 22 epochs used twice** (`e25d362`). All 30 abandoned tips could be exported. In an earlier run, the one replica that was asked lacked two. | Open; not repeated |
+| The same, after the documented `touch` | Kept | Kept |
+| The same, with `--min-copies 3` of five | Kept (`66dce9b`) | Not repeated |
 
-One pass does not prove the cure: the failure had not shown in 16 restarts before the change either, and the machine's other
-load differed. Again only two of the five replicas' logs were used.
+The promises had said that no protocol could close the two cases that they listed. That was too strong. The feed knew that the fleet had grown, and is now
+asked. The rolled-back volume is a trade: the fleet could demand that most replicas hold every tip, and by default does not. What remains truly
+cannot be seen: every node that answers agrees with the old log.
 
-## Changes to tests and checkers since `72ca673`
+The new wait has a price. After a restore, reads now need the feed as well as every replica, which 0.1.0 did not.
+
+## Changes to tests and checkers since 0.1.0
 
 | Change | Verdict |
 | --- | --- |
-| P4 by the replicas' logs | True to P4, which lets the tip wait while most replicas lack a block. Stricter for quick fleets and slow ledgers. **Laxer** for slow imports: 15 s, where it was 5 s. It also excuses the wait for a lower branch, which is not one of P4's three reasons. A pass is therefore not comparable with an earlier failure. It raised the false alarms above. |
-| `ReplicaRecoveryIT` | Stricter on the log, and true to P5 in expecting the tips back. **Weaker** in that no real process is now seen to refuse with `epoch_regressed`; only `ReplicaSessionTest` covers that. |
-| `StoreDamageTest`, the digest case removed | Fair. The relay is the only way in for received bytes, and `RelayTest` covers a corrupt chunk. Runs A to H corrupted real packets and got no wrong answer. |
-| `StoreDamageTest`, the bit flipped at a half | As strict: it must still see a refusal, one report and a rebuild. |
-| `WarmUpTest` | **Weaker**: nothing now checks that a failed warm-up ends quietly. |
-| `OldDisksTest`, the lone replica | Stricter for P5. The fleet now refuses where it once served, which `SERVICE` allows below half. |
-| `OverloadTest`, `FeedNodeTest`, `FrontDoorIT`, `CoordinatorFaultsIT`, `UpFleet`, `LoadIT` | The same assertions, with an injected clock, waits for conditions, or the quick compiler. |
-| Both read modes, the simulation, Raft's random faults, `StoreModelTest` | Stricter. A new kind of fault changes what each of Raft's seeds plays. |
+| The checker's rule for clock steps | As strict. It uses more of the replicas' logs, so it guesses less. For blocks that a log cannot vouch for it takes the earlier of the log's time and the assumed 2 s. |
+| The simulation's `Promises` | **Laxer** for one block in `RestoreTrial` only: the last tip may return under another epoch and final height. The promises state it. A change of `finalized` at one block is an exception to P1. |
+| `ReplicaRecoveryIT`, and the last tip in `OldDisksTest` | True to the new design. **Weaker** in that tips no longer have to come back while the feed is down. The feed has no bytes in either, so the replicas are still their only source. |
+| `HeadroomTest` | **Laxer** as a number: 3.8 s for 7 blocks, where it was 2 s for 20. The old test's backlog never shrank, so it described no real transfer. |
+| The load client keeps a replica that sent anything during a slow health check | No verdict's limit changed. But the share of replicas that it reports as serving can now be higher, so that figure does not compare with earlier ones. |
+| `FrontDoorIT` | Stricter: the 429 must come at once. The check of `/metrics` moved to the two balancers' tests. |
+| `WarmUpTest` | Stricter, and covers a failed warm-up again. Its other cases moved to `RehearsalTest`. |
+| `OverloadTest`, `DroppedBlockTest`, `StoreDamageTest`, `RecoveryTest`, `WalletsIT`, the rest of `OldDisksTest` | Cases added. One in `OldDisksTest` has a new set-up and the same assertions. |
+| Simulated writes of the chain file | They took up to 500 ms. They now take up to 30 ms, but for half of the seeds' hostile phases, so P4's trial does not meet a slow one. |
 
-## What the earlier check taught
+## What earlier checks taught
 
-It found no violation in seven runs on one machine, up to `b524cf6`, and its soak on 8 cores passed six restarts of
-everything. It never gave more than one coordinator node an old disk, and its own recorder had no partitions. It showed
-that a soak which restarts nodes hides slow leaks: in 7 minutes without restarts, a replica grew from 333 to 391 MiB. It
-also saw a coordinator node end on a full disk, which is mended.
+- The check of 0.1.0 found no violation in 5.6 million answers of its main runs. Its findings came from reading the roll call for cases that it
+  would miss: old disks on every coordinator node moved the tip back in three ways. This time a random mix of backups found one that reading had not.
+- One of its soaks kept ten requests waiting for over 2 s, just after restarts of the whole fleet, when replicas served while still cold. The warm-up was changed,
+  and the same soak then passed once.
+- That soak also raised seven false alarms for P4, because `tipfleet check` had set logs aside. The first fix was too lax, which planted errors showed.
+- A soak that restarts every node hides slow leaks. No process in it had lived longer than 302 s.
 
 ## Not checked
 
-- Full-size blocks, more than 8 replicas, 5 coordinator nodes, and every figure for speed.
-- `ffd703e` on real machines, and a soak under `confirm`. The six runs with old disks were not repeated; the roll call has not changed since.
-- The balancers, the Ethereum follower, `eth_getLogs`, caching and the size limits.
+- Full-size blocks, more than 7 replicas, 5 coordinator nodes, and every figure for speed.
+- Damaged files, full disks, stalled imports and clock steps, but for the two runs of `tipfleet chaos` on `a36b2b6`. A restore under a wrong date.
+- A grown fleet whose feed has lost its folder too, which the promises list as open.
+- HAProxy, nginx, the gateway's `--urls-file` and `--share`, the Ethereum follower, `eth_getLogs` and the size limits.
 - Drifting or frozen monotonic clocks, slow disks and torn sectors.
