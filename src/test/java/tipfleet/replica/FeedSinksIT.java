@@ -3,6 +3,7 @@ package tipfleet.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +47,10 @@ class FeedSinksIT {
             fleet.awaitListening();
             AdminClient admin =
                     new AdminClient(api, List.of(fleet.node("coordinator-0").url()));
-            await().atMost(PATIENCE).until(() -> admin.fleet().count(ReplicaState.SERVING) == 9);
+            // Eleven processes are starting, and on two cores the first answer can outlast the client's patience.
+            await().atMost(PATIENCE)
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .until(() -> admin.fleet().count(ReplicaState.SERVING) == 9);
 
             LedgerSettings ledger = LedgerSettings.of(1, 2_000, Duration.ofMillis(100));
             FeedDestination feed = new FeedDestination(api, fleet.feed().url());
