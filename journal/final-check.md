@@ -8,7 +8,7 @@ machine whose disk and other cores were shared, so times are upper figures.
 
 | Finding | State |
 | --- | --- |
-| [A replica's memory](#memory-threads-and-descriptors) rose by about 4 MiB a minute to the end of all four soaks | **Open.** It may be a cache that is still filling. That was not shown. |
+| [A replica's memory](#memory-threads-and-descriptors) rose by about 4 MiB a minute to the end of all four soaks | **Open.** It may be a cache that is still filling: [a later run with no faults](level-memory.md#small-blocks) levelled off. |
 | [The tip caught up 5.5 s after one fault](#the-one-alarm-for-p4) of the 170 timed in the soaks | **Stands.** It was waiting for a lower branch, as [P4](../docs/promises.md) allows here. |
 | [A rolled-back volume snapshot](#restored-coordinator-disks) moves the tip back | **Open**, and stated in the promises, with two remedies that both worked. |
 | Two other restores moved the tip back, and a third ended a healthy coordinator node | Fixed. The same scripts and seeds now pass. |

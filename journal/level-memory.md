@@ -98,3 +98,10 @@ another core none failed.
 The feed's memory did not level off in the second try, though it had in the first, at 693 MiB. It parses and encodes each
 refused post again. We take the rise to be promoted garbage, which its 3 GB heap bounds, but did not
 look.
+
+## Small blocks
+
+The [final check](final-check.md#memory-threads-and-descriptors) saw replicas grow by 4 MiB a minute for a whole soak. If that is the block cache filling, a faster ledger
+must reach the same ceiling sooner and stop there. One run of `3a39e88` for 31 minutes, with two replicas, 3 MB blocks each second, 3,000 requests/s and no faults:
+anonymous memory rose from 260 MiB by about 35 a minute, stopped in the tenth minute, and then stayed between 563 and 598 MiB, with 37 or 38 threads. The rise is a little over the cache's
+256 MiB. So that fits a cache and not a leak for each block or query. A leak for each fault is not ruled out, and the author ran this, not the checker.

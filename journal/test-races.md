@@ -61,3 +61,8 @@ Whole runs, all but the first on a machine whose other cores and disk were busy:
 | 3, without `--all`, with only Debian's required packages on the path | 1 | both | 17:55 | passed |
 
 The two runs on 2 cores differ by more than the modes: the code and the neighbours' load changed between them.
+
+## A coordinator that is still starting
+
+On two cores, `FeedSinksIT` once failed in its set-up: with eleven processes starting, one request for the fleet's state took over 2 s. That wait now retries, within the same
+two minutes. A second model judged the test as strict as before.
