@@ -18,19 +18,23 @@ final class Programs {
 
     /** Starts {@code tipfleet follow} for a local fleet. */
     static Child follower(LocalFleet fleet, Object rpc, String... options) throws IOException {
-        Path folder = fleet.settings().directory();
-        List<String> command = new ArrayList<>(Installation.command("tool", "follow"));
-        command.addAll(List.of("--dir", folder.toString(), "--rpc", rpc.toString()));
-        command.addAll(List.of(options));
-        return Child.start(folder, new ProcessBuilder(command));
+        List<String> arguments = new ArrayList<>(List.of("--rpc", rpc.toString()));
+        arguments.addAll(List.of(options));
+        return startBeside(fleet, Installation.command("tool", "follow"), arguments);
     }
 
     /** It listens on the fleet's balancer port. */
     static Child gateway(LocalFleet fleet) throws IOException {
+        List<String> arguments = List.of("--port=" + fleet.settings().balancerPort());
+        return startBeside(fleet, Installation.command("gateway", "gateway"), arguments);
+    }
+
+    private static Child startBeside(LocalFleet fleet, List<String> program, List<String> arguments)
+            throws IOException {
         Path folder = fleet.settings().directory();
-        List<String> command = new ArrayList<>(Installation.command("gateway", "gateway"));
-        command.addAll(
-                List.of("--dir", folder.toString(), "--port=" + fleet.settings().balancerPort()));
+        List<String> command = new ArrayList<>(program);
+        command.addAll(List.of("--dir", folder.toString()));
+        command.addAll(arguments);
         return Child.start(folder, new ProcessBuilder(command));
     }
 
