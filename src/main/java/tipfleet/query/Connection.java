@@ -231,17 +231,9 @@ final class Connection {
     }
 
     private void answerWhileSocketKeepsUp(Answerer decided, int decidedCount) {
+        Batches batches = new Batches(decided, decidedCount);
         while (state == State.FREE && outbox.isEmpty() && !inbox.isEmpty()) {
-            ByteBuf out = outbox.newBuffer();
-            try {
-                while (state == State.FREE && !inbox.isEmpty() && out.readableBytes() < BATCH_BYTES) {
-                    respond(decidedCount-- > 0 ? decided : dispatcher.backend, out);
-                }
-            } catch (RuntimeException | OutOfMemoryError e) {
-                out.release();
-                throw e;
-            }
-            outbox.send(out);
+            outbox.send(batches);
         }
     }
 
@@ -287,6 +279,24 @@ final class Connection {
             int change = held - heldBytes;
             heldBytes = held;
             dispatcher.hold(change);
+        }
+    }
+
+    /** Fills each buffer with the next answers. A decision's count runs on from one buffer to the next. */
+    private final class Batches implements Consumer<ByteBuf> {
+        private final Answerer decided;
+        private int decidedLeft;
+
+        Batches(Answerer decided, int decidedCount) {
+            this.decided = decided;
+            this.decidedLeft = decidedCount;
+        }
+
+        @Override
+        public void accept(ByteBuf out) {
+            while (state == State.FREE && !inbox.isEmpty() && out.readableBytes() < BATCH_BYTES) {
+                respond(decidedLeft-- > 0 ? decided : dispatcher.backend, out);
+            }
         }
     }
 }

@@ -19,23 +19,18 @@ final class Outbox {
         this.taken = taken;
     }
 
-    /** A buffer that must be given to {@link #send(ByteBuf)}, or released. */
-    ByteBuf newBuffer() {
-        return channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
-    }
-
     void send(Consumer<ByteBuf> response) {
-        ByteBuf out = newBuffer();
+        ByteBuf out = channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
         try {
             response.accept(out);
         } catch (RuntimeException | OutOfMemoryError e) {
             out.release();
             throw e;
         }
-        send(out);
+        write(out);
     }
 
-    void send(ByteBuf out) {
+    private void write(ByteBuf out) {
         int size = out.capacity();
         if (!out.isReadable()) {
             out.release();
