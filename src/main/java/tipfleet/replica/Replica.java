@@ -56,6 +56,7 @@ public final class Replica implements AutoCloseable {
         CompletableFuture<Importer> importing = new CompletableFuture<>();
         store = parts.add(
                 BlockStore.open(data.path(), settings.store(), () -> importing.thenAccept(Importer::storeDamaged)));
+        reportCache(metrics);
         chainFile = parts.add(
                 new ChainFile(data.resolve("chain"), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
@@ -113,6 +114,16 @@ public final class Replica implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private void reportCache(PrometheusRegistry metrics) {
+        Metrics.gauge(
+                metrics, "tipfleet_replica_cache_bytes", "Native memory in RocksDB's block cache.", store::cachedBytes);
+        Metrics.gauge(
+                metrics,
+                "tipfleet_replica_cache_capacity_bytes",
+                "The size at which that cache stops growing.",
+                settings.store()::cacheBytes);
     }
 
     private void progressed(Importer.Progress progress) {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Cache;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -46,6 +47,7 @@ final class Base implements AutoCloseable {
     final AtomicReferenceArray<@Nullable BlockFile> readers;
 
     private final Resources natives;
+    private final Cache cache;
     private final Options batchOptions;
     private final Path batchFile;
     private final Runnable onDamage;
@@ -62,7 +64,8 @@ final class Base implements AutoCloseable {
 
     private Base(StoreFolder folder, StoreSettings settings, BlockFiles files, Runnable onDamage, Resources natives)
             throws RocksDBException {
-        Options options = BaseOptions.forBase(settings, natives);
+        this.cache = natives.add(BaseOptions.cache(settings));
+        Options options = BaseOptions.forBase(settings, cache, natives);
         this.db = natives.add(RocksDB.open(options, folder.base().toString()));
         this.files = files;
         this.natives = natives;
@@ -165,6 +168,19 @@ final class Base implements AutoCloseable {
         return closed;
     }
 
+    /** What the cache holds now. Any thread may ask; closing frees it all. */
+    long cachedBytes() {
+        long stamp = tryEnter();
+        if (stamp == 0) {
+            return 0;
+        }
+        try {
+            return cache.getUsage();
+        } finally {
+            leave(stamp);
+        }
+    }
+
     /** Records a failed read, and returns what the reader should throw. */
     DamagedDataException failed(RocksDBException cause) {
         if (isDamage(cause) || (is(cause, Status.Code.IOError) && !mentions(cause, "Too many open files"))) {
@@ -175,14 +191,11 @@ final class Base implements AutoCloseable {
 
     /** Keeps the base open until {@link #leave}. It never waits: only closing takes the write lock. */
     long enter() {
-        long stamp = closed ? 0 : inUse.tryReadLock();
-        if (stamp != 0 && !closed) {
-            return stamp;
+        long stamp = tryEnter();
+        if (stamp == 0) {
+            throw new DamagedDataException("the base has been closed", null);
         }
-        if (stamp != 0) {
-            inUse.unlockRead(stamp);
-        }
-        throw new DamagedDataException("the base has been closed", null);
+        return stamp;
     }
 
     void leave(long stamp) {
@@ -215,6 +228,16 @@ final class Base implements AutoCloseable {
         } finally {
             inUse.unlockWrite(stamp);
         }
+    }
+
+    /** Like {@link StampedLock}, it returns 0 for a refusal. */
+    private long tryEnter() {
+        long stamp = closed ? 0 : inUse.tryReadLock();
+        if (stamp != 0 && closed) {
+            inUse.unlockRead(stamp);
+            return 0;
+        }
+        return stamp;
     }
 
     private Batch ingest(Batch batch) throws RocksDBException {

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -34,11 +35,15 @@ final class BaseOptions {
 
     private BaseOptions() {}
 
+    static Cache cache(StoreSettings settings) {
+        return new HyperClockCache(settings.cacheBytes(), 0, 0, false);
+    }
+
     /** For the database. The options, and the native objects that they refer to, are closed with {@code owner}. */
-    static Options forBase(StoreSettings settings, Resources owner) {
+    static Options forBase(StoreSettings settings, Cache cache, Resources owner) {
         // Index and filter blocks grow with the history, so they are partitioned and live in the bounded cache.
         BlockBasedTableConfig table = table(owner)
-                .setBlockCache(owner.add(new HyperClockCache(settings.cacheBytes(), 0, 0, false)))
+                .setBlockCache(cache)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
                 .setMetadataBlockSize(8 * 1024)

@@ -46,6 +46,11 @@ final class BaseView implements AutoCloseable {
         return base.isClosed();
     }
 
+    /** Of the whole base, so it needs no reference to this view. */
+    long cachedBytes() {
+        return base.cachedBytes();
+    }
+
     @Nullable
     Settled entry(Hash block) {
         return record(BaseKeys.block(block));

@@ -201,6 +201,12 @@ public final class BlockStore implements AutoCloseable {
         }
     }
 
+    /** The native memory that the base's cache holds now; 0 while there is no open base. */
+    public long cachedBytes() {
+        BaseView base = shelf.holdings().base();
+        return base == null ? 0 : base.cachedBytes();
+    }
+
     /** Takes one small step in the search for damage, and returns how many bytes of block files it read. */
     public long scrub() throws IOException {
         return scrubber.step();

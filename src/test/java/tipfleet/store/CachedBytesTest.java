@@ -1,0 +1,58 @@
+package tipfleet.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.blockfile.RandomBlocks;
+import tipfleet.ledger.Block;
+
+class CachedBytesTest {
+    private final RandomBlocks names = new RandomBlocks(1, 20, 600);
+
+    @TempDir
+    Path data;
+
+    private Block tip;
+
+    @BeforeEach
+    void fill() throws IOException {
+        try (BlockStore store = Stores.open(data)) {
+            tip = names.block(1, Stores.ORIGIN, 80);
+            Stores.addAndSettle(store, tip, false);
+            while (store.settledCount() < 6) {
+                tip = names.child(tip, 80);
+                Stores.addAndSettle(store, tip, false);
+            }
+        }
+    }
+
+    @Test
+    void readsFillTheCacheAndClosingEmptiesIt() throws IOException {
+        BlockStore store = Stores.open(data);
+        try (store;
+                Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
+            long before = store.cachedBytes();
+            names.transactionHashes.forEach(snapshot::transaction);
+            assertThat(store.cachedBytes()).isGreaterThan(before);
+        }
+        assertThat(store.cachedBytes()).isZero();
+    }
+
+    /** A native call on a closed cache would crash the JVM. */
+    @Test
+    void aViewThatOutlivesItsBaseReportsAnEmptyCache() throws IOException {
+        StoreFolder folder = StoreFolder.in(data);
+        try (BlockFiles files = new BlockFiles(folder, Stores.TINY, () -> {})) {
+            BaseView view;
+            try (Base base = Base.open(folder, Stores.TINY, files, () -> {})) {
+                view = base.view();
+                assertThat(view.cachedBytes()).isPositive();
+            }
+            assertThat(view.cachedBytes()).isZero();
+        }
+    }
+}
