@@ -105,11 +105,17 @@ final class Alarms {
         if (unheard.count() > absent.size()) {
             who.add(unheard.count() - absent.size() + " whose joining the log has lost");
         }
-        return (unheard.inDoubt() ? "the log may be from a backup, so " : "")
+        String why = switch (unheard.cause()) {
+            case OUTAGE -> "";
+            case NO_WITNESS ->
+                "most coordinator nodes have restarted, and no feed with an up-to-date folder has confirmed their log, so ";
+            case DOUBT -> "the log may be from a backup, so ";
+        };
+        return why
                 + "nothing is served until %d more of the replicas have been heard, since they may know a later tip. Absent: %s."
                         .formatted(unheard.count(), String.join(", ", who))
                 + " Start them, or `tipfleet drain` those that are gone for good"
-                + (unheard.inDoubt() ? ", even if they were drained before" : "");
+                + (unheard.cause() == FleetStatus.Unheard.Cause.OUTAGE ? "" : ", even if they were drained before");
     }
 
     private static String explain(FleetStatus.Wait wait) {

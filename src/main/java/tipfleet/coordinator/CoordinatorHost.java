@@ -27,6 +27,7 @@ import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.raft.Group;
 import tipfleet.raft.RaftMember;
 import tipfleet.raft.Scheduler;
+import tipfleet.raft.Setbacks;
 
 /**
  * Runs the pure {@link Coordinator} on the event loop that also carries the replicas' links, so a renewal is read,
@@ -103,11 +104,11 @@ final class CoordinatorHost {
         post(now -> coordinator.restore(snapshot, now));
     }
 
-    void elected(int term, int doubt) {
+    void elected(int term, Setbacks setbacks) {
         post(now -> {
             leadingTerm = term;
             traffic.elections.increment();
-            coordinator.elected(term, doubt, now);
+            coordinator.elected(term, setbacks.doubt(), setbacks.restart(), now);
             LOG.info("leading in term {}", term);
         });
     }

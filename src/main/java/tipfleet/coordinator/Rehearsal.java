@@ -67,9 +67,9 @@ final class Rehearsal implements Effects {
         }
         BlockInfo head = null;
         for (int term = 1; term <= TERMS; term++) {
-            coordinator.elected(term, 0, now);
+            coordinator.elected(term, 0, 0, now);
             pass(BLOCK_INTERVAL);
-            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed"), 0));
+            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed"), 0, 0));
             LivePeers peers = coordinator.livePeers();
             coordinator.assignSources(Topology.plan(peers.feeds(), peers.replicas(), peers.serving()));
             for (int block = 0; block < BLOCKS_PER_TERM; block++) {

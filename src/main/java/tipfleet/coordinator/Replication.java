@@ -8,6 +8,7 @@ import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.raft.LogListener;
 import tipfleet.raft.Reach;
+import tipfleet.raft.Setbacks;
 
 /**
  * Carries the log's events over to the thread that owns the coordinator. It keeps a second copy of the replicated state
@@ -56,8 +57,8 @@ final class Replication implements LogListener {
     }
 
     @Override
-    public void elected(int term, int doubt) {
-        host.elected(term, doubt);
+    public void elected(int term, Setbacks setbacks) {
+        host.elected(term, setbacks);
     }
 
     @Override

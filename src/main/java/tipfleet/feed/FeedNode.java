@@ -54,15 +54,16 @@ public final class FeedNode implements AutoCloseable {
         DataDirectory data = resources.add(
                 DataDirectory.open(settings.data(), network.credentials().cluster(), "feed"));
         Spool spool = new Spool(data.resolve("blocks"), System::nanoTime);
+        MemoryFile memory = resources.add(new MemoryFile(data));
         int relayPort = Ports.relay(settings.port());
         Registrar registrar = new Registrar(
-                new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)),
-                new ReplicaCount(data.resolve("replicas")));
+                new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)), memory);
         Relay relay = resources.add(
-                Relay.start(network, relayPort, eventLoop("relay").next(), new Files(registrar, spool), metrics));
+                Relay.start(network, relayPort, eventLoop("relay").next(), new Files(memory, spool), metrics));
+        memory.onStored(relay::release);
         resources.add(CoordinatorLinks.ofFeed(
                 network, eventLoop("links"), settings.coordinators(), registrar::received, registrar::closed));
-        Intake intake = new Intake(registrar, resources.add(new History(network.apiClient())), spool, relay);
+        Intake intake = new Intake(registrar, memory, resources.add(new History(network.apiClient())), spool, relay);
         sweepEverySecond(registrar, spool);
         describe(data, registrar, spool);
 
@@ -107,7 +108,7 @@ public final class FeedNode implements AutoCloseable {
     }
 
     /** The spool, as the relay sees it. */
-    private record Files(Registrar registrar, Spool spool) implements BlockFiles {
+    private record Files(MemoryFile memory, Spool spool) implements BlockFiles {
         @Override
         public Optional<Path> find(Hash block) {
             return digest(block).filter(spool::has).map(spool::path);
@@ -119,7 +120,7 @@ public final class FeedNode implements AutoCloseable {
         }
 
         private Optional<Hash> digest(Hash block) {
-            return Optional.ofNullable(registrar.latest().known(block)).map(BlockInfo::digest);
+            return memory.remembered(block).map(BlockInfo::digest);
         }
     }
 }

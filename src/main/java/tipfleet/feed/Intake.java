@@ -2,6 +2,7 @@ package tipfleet.feed;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.blockfile.EncodedBlock;
@@ -17,12 +18,14 @@ final class Intake {
     private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
 
     private final Registrar registrar;
+    private final MemoryFile memory;
     private final History history;
     private final Spool spool;
     private final Relay relay;
 
-    Intake(Registrar registrar, History history, Spool spool, Relay relay) {
+    Intake(Registrar registrar, MemoryFile memory, History history, Spool spool, Relay relay) {
         this.registrar = registrar;
+        this.memory = memory;
         this.history = history;
         this.spool = spool;
         this.relay = relay;
@@ -66,7 +69,7 @@ final class Intake {
     private void offerAgain(EncodedBlock encoded) {
         store(encoded);
         try {
-            offer(encoded);
+            offer(encoded, () -> true);
         } finally {
             spool.release(encoded.info().digest(), false);
         }
@@ -80,7 +83,7 @@ final class Intake {
         try {
             // Replicas ask for the bytes the moment they hear of the block, so the offer comes first.
             if (!had) {
-                offer(encoded);
+                offer(encoded, () -> memory.remembered(block.hash()).isPresent());
             }
             Verdict verdict = registrar.register(block);
             mayBeRegistered = accepts(verdict);
@@ -98,10 +101,10 @@ final class Intake {
         }
     }
 
-    private void offer(EncodedBlock encoded) {
+    private void offer(EncodedBlock encoded, BooleanSupplier released) {
         BlockInfo block = encoded.info();
         try {
-            relay.seed(block, encoded.chunks(), spool.path(block.digest()));
+            relay.seed(block, encoded.chunks(), spool.path(block.digest()), released);
         } catch (IOException e) {
             throw diskFailure(block, e);
         }

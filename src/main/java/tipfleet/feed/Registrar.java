@@ -44,7 +44,7 @@ final class Registrar {
     }
 
     private final Peer self;
-    private final ReplicaCount replicaCount;
+    private final MemoryFile memory;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition news = lock.newCondition();
     private final Map<Outbox<FromFeed>, Long> claimedTerms = new LinkedHashMap<>();
@@ -52,7 +52,9 @@ final class Registrar {
     private @Nullable Outbox<FromFeed> leader;
     private long chainTerm;
     private @Nullable BlockInfo challenge;
-    private volatile Chain chain = Chain.EMPTY;
+
+    /** The last chain heard of, which is old while the coordinator is away. */
+    private Chain chain = Chain.EMPTY;
 
     /** The chain, while it comes from the node that is believed to lead. */
     private volatile @Nullable Chain current;
@@ -60,19 +62,14 @@ final class Registrar {
     private volatile long tipStartsNanos = System.nanoTime();
     private volatile List<Peer> replicas = List.of();
 
-    Registrar(Peer self, ReplicaCount replicaCount) {
+    Registrar(Peer self, MemoryFile memory) {
         this.self = self;
-        this.replicaCount = replicaCount;
+        this.memory = memory;
     }
 
     @Nullable
     Chain current() {
         return current;
-    }
-
-    /** The last chain heard of, which is old while the coordinator is away. */
-    Chain latest() {
-        return chain;
     }
 
     /** The replicas to ask about blocks that the chain no longer remembers. */
@@ -99,9 +96,7 @@ final class Registrar {
             }
         });
         try {
-            Verdict verdict = orAway(await(PATIENCE, _ -> registration.verdict));
-            replicaCount.set(chain.replicas());
-            return verdict;
+            return orAway(await(PATIENCE, _ -> registration.verdict));
         } finally {
             locked(() -> pending.remove(registration));
         }
@@ -175,12 +170,13 @@ final class Registrar {
             return;
         }
         chainTerm = Math.max(chainTerm, changed.term());
-        Chain updated = update.applyTo(latest());
+        Chain updated = update.applyTo(chain);
         long startsNanos = System.nanoTime() + Timing.atMost(changed.tipStartsInNanos());
         if (startsNanos - tipStartsNanos > 0) {
             tipStartsNanos = startsNanos;
         }
         chain = updated;
+        memory.saw(updated);
         current = updated.version() >= update.toVersion() ? updated : null;
     }
 
@@ -209,7 +205,8 @@ final class Registrar {
         current = null;
         challenge = null;
         if (link != null) {
-            link.send(new FromFeed.Subscribe(self, replicaCount.get()));
+            MemoryFile.Memory seen = memory.get();
+            link.send(new FromFeed.Subscribe(self, seen.replicas(), seen.version()));
             pending.forEach(registration -> link.send(new FromFeed.Register(registration.block)));
         }
     }

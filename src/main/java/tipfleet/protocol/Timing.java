@@ -29,6 +29,9 @@ public final class Timing {
      */
     public static final long SILENCE = 3 * RENEWAL_INTERVAL;
 
+    /** The longest that a leader chooses to hold the tip. With a handover, that is inside P4's 3 s. */
+    public static final long LONGEST_STANDSTILL = 2_500 * MILLISECOND;
+
     /** The furthest ahead that a handover is ever scheduled. Only a fleet of thousands needs more than half of it. */
     public static final long MAX_HANDOVER_LEAD = 500 * MILLISECOND;
 

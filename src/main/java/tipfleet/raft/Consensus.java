@@ -175,7 +175,7 @@ final class Consensus implements Transport, StateMachine {
             ((Batch) operation).commands().forEach(listener::apply);
             if (operation == termOpener && leads(term())) {
                 leadership = new Leadership(term(), node, listener::failed);
-                listener.elected(term(), postbox.doubt());
+                listener.elected(term(), postbox.setbacks());
             }
         } catch (RuntimeException e) {
             // MicroRaft would skip the entry and carry on.

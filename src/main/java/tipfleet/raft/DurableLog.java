@@ -24,7 +24,7 @@ final class DurableLog {
     private static final byte[] FORMAT = "tipfleet raft log, version 1".getBytes(UTF_8);
     private static final Codec<Change> CODEC = new Codec<>(Change.class);
 
-    /** Sets the term and vote, then replaces every entry above {@code keptIndex}. Only the first has the last three. */
+    /** Sets the term and vote, then replaces every entry above {@code keptIndex}. Only the first has the last four. */
     record Change(
             int term,
             @Nullable String vote,
@@ -32,7 +32,8 @@ final class DurableLog {
             List<Entry> entries,
             @Nullable Snapshot snapshot,
             @Nullable String seal,
-            int doubt) {}
+            int doubt,
+            int restart) {}
 
     private final LogFile file;
     private final LongSupplier nanos;
@@ -41,7 +42,7 @@ final class DurableLog {
     private @Nullable Snapshot snapshot;
     private @Nullable String vote;
     private int term;
-    private int doubt;
+    private Setbacks setbacks = Setbacks.NONE;
     private boolean intact;
     private boolean copied;
 
@@ -75,7 +76,7 @@ final class DurableLog {
 
     private void replay(Change change) {
         setTerm(change.term(), change.vote());
-        doubt = Math.max(doubt, change.doubt());
+        setbacks = setbacks.merge(new Setbacks(change.doubt(), change.restart()));
         if (change.snapshot() != null) {
             snapshot = change.snapshot();
         }
@@ -93,9 +94,8 @@ final class DurableLog {
         return copied;
     }
 
-    /** See {@link Envelope#doubt}. */
-    int doubt() {
-        return doubt;
+    Setbacks setbacks() {
+        return setbacks;
     }
 
     int term() {
@@ -141,8 +141,8 @@ final class DurableLog {
     }
 
     /** Replaces everything, durably and in one step. */
-    void reset(int newTerm, @Nullable String newVote, int newDoubt, LogImage image) throws IOException {
-        doubt = newDoubt;
+    void reset(int newTerm, @Nullable String newVote, Setbacks newSetbacks, LogImage image) throws IOException {
+        setbacks = newSetbacks;
         setTerm(newTerm, newVote);
         snapshot = image.snapshot();
         entries.clear();
@@ -168,7 +168,7 @@ final class DurableLog {
             List<Entry> added = entries.stream()
                     .filter(entry -> entry.position().index() > syncedIndex)
                     .toList();
-            file.append(Frames.frame(CODEC.encode(new Change(term, vote, syncedIndex, added, null, null, 0))));
+            file.append(Frames.frame(CODEC.encode(new Change(term, vote, syncedIndex, added, null, null, 0, 0))));
         } else {
             return;
         }
@@ -183,7 +183,9 @@ final class DurableLog {
     /** A copy may have to store a term before its recovery has ended, and must still be known as a copy after that. */
     private byte[] whole(String seal) {
         return Frames.frame(
-                FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, copied ? "" : seal, doubt)));
+                FORMAT,
+                CODEC.encode(new Change(
+                        term, vote, 0, entries, snapshot, copied ? "" : seal, setbacks.doubt(), setbacks.restart())));
     }
 
     /** The quickest of the last few syncs: long only if the disk is slow time after time. */

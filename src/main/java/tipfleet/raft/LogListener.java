@@ -16,10 +16,8 @@ public interface LogListener {
     /**
      * This member leads, and every command of earlier terms that will ever commit has been applied. From here until
      * {@link #deposed}, its proposals commit in order with none left out.
-     *
-     * @param doubt the log may have lost commits from before this term, because most disks went back; or 0
      */
-    void elected(int term, int doubt);
+    void elected(int term, Setbacks setbacks);
 
     /** This member leads no more. Of its open proposals, some first ones may still commit. */
     void deposed();

@@ -169,13 +169,15 @@ final class Participation {
         takePart();
     }
 
-    /** A doubt begins a new term, so that no leader carries on without hearing of it. */
+    /** A setback begins a new term, so that no leader carries on without hearing of it. */
     private void writeLog(Recovery finished) throws IOException {
         boolean doubted = finished.mayLackCommits();
         int highest = Math.max(finished.highestTerm(), log.term());
-        int term = doubted ? Math.max(highest + 1, termByCalendar()) : highest;
-        log.reset(term, group.self(), Math.max(postbox.doubt(), doubted ? term : 0), finished.log());
-        postbox.raiseDoubt(log.doubt());
+        boolean restarted = finished.mostHaveStopped();
+        int term = doubted ? Math.max(highest + 1, termByCalendar()) : restarted ? highest + 1 : highest;
+        Setbacks found = new Setbacks(doubted ? term : 0, restarted ? term : 0);
+        log.reset(term, group.self(), postbox.setbacks().merge(found), finished.log());
+        postbox.learn(log.setbacks());
         if (doubted) {
             LOG.warn(
                     "most of the coordinators' logs are copies or are lost, so the leader will wait for the feed and every replica");
@@ -212,7 +214,7 @@ final class Participation {
 
     private DurableLog openLog() throws IOException {
         DurableLog opened = DurableLog.open(host.file(), host.logThread()::nanos);
-        postbox.raiseDoubt(opened.doubt());
+        postbox.learn(opened.setbacks());
         return opened;
     }
 }

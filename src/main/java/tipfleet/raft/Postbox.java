@@ -2,8 +2,9 @@ package tipfleet.raft;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 
 /**
@@ -18,7 +19,7 @@ final class Postbox {
     private final List<String> peers;
     private final BiConsumer<String, Envelope> network;
     private final Map<String, Long> echoes = new ConcurrentHashMap<>();
-    private final AtomicInteger doubt = new AtomicInteger();
+    private final AtomicReference<Setbacks> setbacks = new AtomicReference<>(Setbacks.NONE);
     private volatile long ticket;
 
     Postbox(Group group, BiConsumer<String, Envelope> network, long ticket) {
@@ -28,7 +29,9 @@ final class Postbox {
     }
 
     void send(String peer, PeerMessage message) {
-        network.accept(peer, new Envelope(ticket, echoes.getOrDefault(peer, 0L), doubt(), message));
+        Setbacks known = setbacks();
+        network.accept(
+                peer, new Envelope(ticket, echoes.getOrDefault(peer, 0L), known.doubt(), known.restart(), message));
     }
 
     void broadcast(PeerMessage message) {
@@ -37,16 +40,15 @@ final class Postbox {
 
     void received(String peer, Envelope envelope) {
         echoes.put(peer, envelope.ticket());
-        raiseDoubt(envelope.doubt());
+        learn(new Setbacks(envelope.doubt(), envelope.restart()));
     }
 
-    /** See {@link Envelope#doubt}. */
-    int doubt() {
-        return doubt.get();
+    Setbacks setbacks() {
+        return Objects.requireNonNull(setbacks.get());
     }
 
-    void raiseDoubt(int term) {
-        doubt.accumulateAndGet(term, Math::max);
+    void learn(Setbacks news) {
+        setbacks.accumulateAndGet(news, Setbacks::merge);
     }
 
     void changeTicket(long fresh) {

@@ -62,7 +62,7 @@ public final class RaftMember {
         if (file.read().length > 0) {
             throw new IOException("it already has a log");
         }
-        DurableLog.open(file, () -> 0).reset(0, null, 0, LogImage.EMPTY);
+        DurableLog.open(file, () -> 0).reset(0, null, Setbacks.NONE, LogImage.EMPTY);
     }
 
     public RaftMember(Group group, Host host, LogListener listener) throws IOException {

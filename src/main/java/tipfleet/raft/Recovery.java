@@ -114,6 +114,11 @@ final class Recovery {
         return originals + (original ? 1 : 0) < group.majority();
     }
 
+    /** Whether the peers that run are too few to overlap every quorum. Only then can old disks lose an entry unseen. */
+    boolean mostHaveStopped() {
+        return reports.values().stream().filter(peer -> peer.role().votes()).count() < group.majority();
+    }
+
     LogImage log() {
         return mayLackCommits() ? bestOfAll : bestOriginal;
     }

@@ -1,5 +1,6 @@
 package tipfleet.relay;
 
+import java.util.function.BooleanSupplier;
 import tipfleet.blockfile.ChunkDigests;
 import tipfleet.ledger.Hash;
 
@@ -13,6 +14,9 @@ final class Share {
 
     /** Whether it stays open while no sink wants it. */
     boolean pinned;
+
+    /** While this is false, no chunk is offered. */
+    BooleanSupplier released = () -> true;
 
     Share(Hash block, ChunkDigests manifest, ChunkFile file) {
         this.block = block;

@@ -164,9 +164,11 @@ final class Uploads implements Connection.Handler {
         }
     }
 
-    private void announce() {
+    void announce() {
         for (Share share : shares.values()) {
-            share.offers.announce((sink, chunks) -> sink.send(new Message.Have(share.digest, chunks)));
+            if (share.released.getAsBoolean()) {
+                share.offers.announce((sink, chunks) -> sink.send(new Message.Have(share.digest, chunks)));
+            }
         }
     }
 

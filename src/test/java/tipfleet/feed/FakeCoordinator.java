@@ -46,7 +46,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     private Link<ForFeed> feed;
     private long term = 1;
     private int subscriptions;
-    private int replicasByFeed;
+    private FromFeed.Subscribe subscription;
 
     FakeCoordinator(Network network) {
         resources.add(() -> Transport.stop(loop));
@@ -85,8 +85,8 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         feed.close();
     }
 
-    synchronized int replicasByFeed() {
-        return replicasByFeed;
+    synchronized FromFeed.Subscribe lastSubscription() {
+        return subscription;
     }
 
     synchronized int subscriptions() {
@@ -103,7 +103,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     public synchronized void received(Link<ForFeed> link, FromFeed message) {
         switch (message) {
             case FromFeed.Subscribe subscribe -> {
-                replicasByFeed = subscribe.replicas();
+                subscription = subscribe;
                 subscriptions++;
                 send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
                 send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), 0));

@@ -190,15 +190,31 @@ class FeedNodeTest {
     }
 
     @Test
-    void itRemembersHowManyReplicasThereWereUnlessThatFileIsDamaged() throws Exception {
+    void itRemembersHowFarTheChainHadComeAndHowManyReplicasThereWereUnlessThatFileIsDamaged() throws Exception {
         feed.close();
         startFeed("feed");
-        assertThat(coordinator.replicasByFeed()).isEqualTo(2);
+        assertRemembers(coordinator.chain().version(), 2);
 
         feed.close();
-        Files.write(data.resolve("replicas"), new byte[] {-1, 0});
+        Files.write(data.resolve("memory"), new byte[] {-1, 0});
         startFeed("feed");
-        assertThat(coordinator.replicasByFeed()).isZero();
+        assertRemembers(0, 0);
+    }
+
+    @Test
+    void theCountThatRelease020StoredIsKept() throws Exception {
+        feed.close();
+        Files.delete(data.resolve("memory"));
+        Files.writeString(data.resolve("replicas"), "7\n");
+
+        startFeed("feed");
+
+        assertRemembers(0, 7);
+    }
+
+    private void assertRemembers(long chainVersion, int replicas) {
+        assertThat(coordinator.lastSubscription().chainVersion()).isEqualTo(chainVersion);
+        assertThat(coordinator.lastSubscription().replicas()).isEqualTo(replicas);
     }
 
     @Test

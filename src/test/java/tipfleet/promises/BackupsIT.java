@@ -81,6 +81,34 @@ class BackupsIT {
         assertServe(fleet.ids("replica"), last);
     }
 
+    @Test
+    void theCoordinatorsFilesShowNothingAndTheFeedIsLate() throws Exception {
+        coordinators.forEach(fleet::kill);
+        Map<String, Path> originals = new HashMap<>();
+        for (String node : coordinators) {
+            originals.put(node, fleet.setDataAside(node));
+        }
+        restart(coordinators);
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").isEmpty());
+        assertServe(fleet.ids("replica"), first);
+        THREE.forEach(fleet::kill);
+        Block last = fleet.publishBranch(ledger, first, 2);
+
+        fleet.ids().forEach(fleet::kill);
+        for (String node : coordinators) {
+            fleet.putDataBack(node, originals.get(node));
+        }
+        restart(coordinators);
+        restart(THREE);
+
+        assertRefuseUntilHeard(THREE, TWO);
+        restart(List.of(fleet.feed()));
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").toString().contains("may be from a backup"));
+        assertRefuseUntilHeard(THREE, TWO);
+        restart(TWO);
+        assertServe(fleet.ids("replica"), last);
+    }
+
     /** The operator's word that the others are gone for good was wrong, and the fleet goes another way meanwhile. */
     @Test
     void replicasThatKnewBetterButWereDrainedRefuseUntilTheFleetHasPassedThem() throws Exception {

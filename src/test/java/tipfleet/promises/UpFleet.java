@@ -232,6 +232,17 @@ final class UpFleet implements AutoCloseable {
         return copy;
     }
 
+    /** The stopped node goes on with a copy, so that its own files can come back as a rolled-back volume's would. */
+    Path setDataAside(String id) throws IOException, InterruptedException {
+        Path original = directory.resolveSibling(id + ".original");
+        shell("mv \"$0\" \"$1\" && cp -a \"$1\" \"$0\"", data(id), original);
+        return original;
+    }
+
+    void putDataBack(String id, Path original) throws IOException, InterruptedException {
+        shell("rm -r \"$1\" && mv \"$0\" \"$1\"", original, data(id));
+    }
+
     void restoreData(String id, Path copy) throws IOException, InterruptedException {
         shell("rm -r \"$1\" && cp -a \"$0\" \"$1\"", copy, data(id));
     }

@@ -17,6 +17,7 @@ final class Client implements LogListener {
     private final NavigableMap<Long, Integer> appliedAnywhereAtRound = new TreeMap<>();
     Reach reach = new Reach(10, true);
     int doubt;
+    int restart;
     private int applied;
     private int leadingTerm;
     private long round;
@@ -70,8 +71,9 @@ final class Client implements LogListener {
     }
 
     @Override
-    public void elected(int term, int reported) {
-        doubt = reported;
+    public void elected(int term, Setbacks reported) {
+        doubt = reported.doubt();
+        restart = reported.restart();
         leadingTerm = term;
         whenThreadGetsThere.accept(() -> history.require(history.termsLed.add(term), "a term had two leaders"));
     }

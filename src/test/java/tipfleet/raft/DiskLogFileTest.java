@@ -36,7 +36,7 @@ class DiskLogFileTest {
 
     @Test
     void itsOwnFileIsNoCopyEvenIfItsFolderHasMoved() throws Exception {
-        log.reset(3, null, 0, LogImage.EMPTY);
+        log.reset(3, null, Setbacks.NONE, LogImage.EMPTY);
         shell("mv data moved");
 
         assertThat(open("moved").isCopied()).isFalse();
@@ -65,14 +65,14 @@ class DiskLogFileTest {
         restored.syncTerm();
         assertThat(open("data").isCopied()).isTrue();
 
-        restored.reset(3, null, 3, restored.image());
+        restored.reset(3, null, new Setbacks(3, 2), restored.image());
         assertThat(open("data").isCopied()).isFalse();
-        assertThat(open("data").doubt()).isEqualTo(3);
+        assertThat(open("data").setbacks()).isEqualTo(new Setbacks(3, 2));
     }
 
     @Test
     void soIsALogAloneFromBeforeTheLastRewrite() throws Exception {
-        log.reset(3, null, 0, LogImage.EMPTY);
+        log.reset(3, null, Setbacks.NONE, LogImage.EMPTY);
         shell("cp backup/raft.log data");
 
         assertThat(open("data").isCopied()).isTrue();
@@ -85,7 +85,7 @@ class DiskLogFileTest {
             Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(5)));
         });
 
-        slow.reset(3, null, 0, LogImage.EMPTY);
+        slow.reset(3, null, Setbacks.NONE, LogImage.EMPTY);
 
         assertThat(open("data").term()).isEqualTo(3);
         assertThat(open("data").isCopied()).isFalse();
@@ -94,10 +94,10 @@ class DiskLogFileTest {
     @Test
     void aFailedRewriteCanBeRetriedAfterItsLeftoversWereDeleted() throws Exception {
         shell("mkdir -p data/raft.log.tmp/obstacle");
-        assertThatIOException().isThrownBy(() -> log.reset(3, null, 0, LogImage.EMPTY));
+        assertThatIOException().isThrownBy(() -> log.reset(3, null, Setbacks.NONE, LogImage.EMPTY));
         shell("rm -r data/raft.log.*");
 
-        log.reset(3, null, 0, LogImage.EMPTY);
+        log.reset(3, null, Setbacks.NONE, LogImage.EMPTY);
 
         assertThat(open("data").isCopied()).isFalse();
     }

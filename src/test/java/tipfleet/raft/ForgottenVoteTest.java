@@ -36,7 +36,8 @@ class ForgottenVoteTest {
 
     private Envelope heldUpRequest() {
         candidate.crash();
-        return new Envelope(0, cluster.lastSentBy.get(voter).ticket(), 0, new AskVote(100, new Position(99, 1), false));
+        return new Envelope(
+                0, cluster.lastSentBy.get(voter).ticket(), 0, 0, new AskVote(100, new Position(99, 1), false));
     }
 
     private void deliver(Envelope request) {

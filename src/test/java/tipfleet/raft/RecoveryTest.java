@@ -174,6 +174,32 @@ class RecoveryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1, true", "3, 1, false", "3, 2, true", "3, 3, true", "5, 2, false", "5, 3, true"})
+    void everyLaterLeaderIsToldIfAndOnlyIfMostWereStoppedAtOnce(int size, int stopped, boolean told) {
+        for (int seed = 0; seed < 10; seed++) {
+            SimulatedCluster cluster = SimulatedCluster.started(size, seed);
+            cluster.run(3000);
+            int termBefore = cluster.leader().member().status().term();
+            List<SimulatedMachine> restarted = cluster.machines.subList(0, stopped);
+            restarted.forEach(SimulatedMachine::crash);
+            for (SimulatedMachine machine : restarted) {
+                machine.start();
+                cluster.run(cluster.random.nextInt(300));
+            }
+            cluster.run(3000);
+            cluster.awaitProgress(3000);
+            int restart = cluster.leader().client().restart;
+            assertThat(restart > termBefore).as("seed %d", seed).isEqualTo(told);
+
+            SimulatedMachine leader = cluster.leader();
+            leader.crash();
+            leader.start();
+            cluster.awaitProgress(3000);
+            assertThat(cluster.leader().client().restart).as("seed %d", seed).isGreaterThanOrEqualTo(restart);
+        }
+    }
+
     /** Its terms have been used again, and its log looks the best. */
     @ParameterizedTest
     @ValueSource(ints = {3, 5})

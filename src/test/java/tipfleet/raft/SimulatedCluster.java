@@ -132,7 +132,7 @@ final class SimulatedCluster {
         if (skipRecovery && envelope.message() instanceof Inquiry inquiry) {
             MemberStatus noNews = new MemberStatus(
                     MemberStatus.Role.FOLLOWER, 0, LogImage.Position.START, false, 0, 0, new Reach(0, false), null);
-            deliver(to, from, new Envelope(0, 0, 0, new Report(inquiry.start(), noNews, null)));
+            deliver(to, from, new Envelope(0, 0, 0, 0, new Report(inquiry.start(), noNews, null)));
         } else if (!drop.matches(machine(from), machine(to), envelope.message())
                 && !cutLinks.contains(List.of(from, to))
                 && random.nextDouble() >= lossChance) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +51,21 @@ class RelayTest {
     @AfterEach
     void stop() {
         fleet.close();
+    }
+
+    @Test
+    void aSeedIsOfferedOnlyOnceItIsReleased() throws IOException {
+        AtomicBoolean released = new AtomicBoolean();
+        feed.store(BLOCK);
+        feed.relay.seed(BLOCK.info(), BLOCK.manifest(), feed.path(BLOCK), released::get);
+        replica.pullFrom(feed.peer);
+
+        CompletableFuture<Void> fetch = replica.fetch(BLOCK);
+        await().during(Duration.ofSeconds(1)).atMost(EVENTUALLY).until(() -> feed.metric("sent_bytes") == 0);
+        released.set(true);
+        feed.relay.release();
+
+        assertArrives(fetch, replica, BLOCK);
     }
 
     @Test

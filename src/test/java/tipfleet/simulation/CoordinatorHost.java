@@ -63,7 +63,7 @@ final class CoordinatorHost extends Host implements Effects {
         obliviousUntil = 0;
         run(() -> {
             applyLog();
-            coordinator.elected(term, raft.doubt, clock());
+            coordinator.elected(term, raft.doubt, raft.restart, clock());
         });
     }
 

@@ -173,29 +173,52 @@ class FleetStoriesTest {
     }
 
     @Test
-    void tipDoesNotGoDownToABranchThatIsStillArriving() {
-        start(3, ReadMode.LEASE);
-        world.publish(5);
-        long epoch = world.raft.chain().epoch();
+    void tipDoesNotGoDownToABranchThatIsStillBeingImported() {
+        long epoch = forkThatTakesLongToImport(() -> {});
 
-        world.ledger.fork(3, 1);
-        for (int i = 0; i < 2; i++) {
-            world.scheduler.runFor(500 * MILLISECOND);
-            assertThat(world.status().leading().waitingFor()).isEqualTo(Wait.REST_OF_FORK);
-            world.ledger.extend();
-        }
-        world.awaitCalm(500 * MILLISECOND);
-
+        assertThat(world.status().leading().waitingFor()).isEqualTo(Wait.REST_OF_FORK);
+        world.awaitCalm(2 * SECOND);
         assertThat(world.raft.chain().epoch()).isEqualTo(epoch + 1);
     }
 
     @Test
-    void shorterForkBecomesTheTipOnceItIsQuiet() {
+    void tipGoesDownAtOnceInTheFiveSecondsAfterAReplicaFails() {
+        long epoch = forkThatTakesLongToImport(() -> new Faults(world).kill(replica(2)));
+
+        assertThat(world.raft.chain().epoch()).isEqualTo(epoch + 1);
+    }
+
+    /** The last leader may have seen a replica fail just before. */
+    @Test
+    void tipGoesDownAtOnceInTheFiveSecondsAfterAnElection() {
+        long epoch = forkThatTakesLongToImport(() -> world.raft.elect());
+
+        assertThat(world.raft.chain().epoch()).isEqualTo(epoch + 1);
+    }
+
+    /** Returns the epoch before the fork, 4.5 s after the fault, when all hold the first of its three blocks. */
+    private long forkThatTakesLongToImport(Runnable fault) {
         start(3, ReadMode.LEASE);
         world.publish(5);
+        world.scheduler.runFor(5 * SECOND);
+        long epoch = world.raft.chain().epoch();
+        world.importTime = (_, _) -> 600 * MILLISECOND;
+        fault.run();
+        world.scheduler.runFor(3_500 * MILLISECOND);
+        world.ledger.fork(3, 3);
+        world.scheduler.runFor(SECOND);
+        return epoch;
+    }
+
+    @Test
+    void shorterForkBecomesTheTipWithoutWaitingForMore() {
+        start(3, ReadMode.LEASE);
+        world.publish(5);
+        world.scheduler.runFor(5 * SECOND);
+        world.importTime = (_, _) -> 50 * MILLISECOND;
 
         world.ledger.fork(3, 1);
-        world.awaitCalm(SECOND);
+        world.awaitCalm(400 * MILLISECOND);
 
         assertThat(world.raft.chain().tip().block().height()).isEqualTo(103);
     }

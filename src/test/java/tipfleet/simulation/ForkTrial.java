@@ -16,9 +16,41 @@ import tipfleet.protocol.ReadMode;
  * never stand still for more than 3 s in all while at least half the live replicas hold a successor. A second
  * straggler has a clock of its own, so with one the limit is 5 s.
  */
-final class ForkTrial implements LongFunction<Optional<String>> {
+class ForkTrial implements LongFunction<Optional<String>> {
     private static final long STEP = 5 * MILLISECOND;
     private static final long LENGTH = 10 * SECOND;
+
+    /** Begins long after the first election, so that the leader is patient with lower branches until a fault shows. */
+    static final class AfterCalm extends ForkTrial {
+        @Override
+        long calm() {
+            return 5 * SECOND;
+        }
+    }
+
+    /** Two replicas stick, and just before their grace ends a deep fork comes that takes long to import. */
+    static final class Late implements LongFunction<Optional<String>> {
+        @Override
+        public Optional<String> apply(long seed) {
+            World world = World.serving(Setup.of(5, ReadMode.LEASE).withQueryGap(SECOND), seed);
+            Scheduler scheduler = world.scheduler;
+            world.publish(7);
+            scheduler.runFor(5 * SECOND);
+            world.importTime = (_, _) -> scheduler.millis(400, 600);
+            world.replicas.subList(0, 2).forEach(replica -> replica.importer.stall());
+            world.ledger.extend();
+            scheduler.after(scheduler.millis(1_500, 2_000), () -> world.ledger.fork(7, 7));
+            long epoch = world.promises.newestEpoch();
+            return Violation.of(() -> require(
+                    scheduler.runUntil(() -> world.raft.chain().epoch() > epoch, 3_400 * MILLISECOND),
+                    "P4 waits add up",
+                    "the tip stood still for 3 s after most held a successor"));
+        }
+    }
+
+    long calm() {
+        return 0;
+    }
 
     @Override
     public Optional<String> apply(long seed) {
@@ -26,12 +58,13 @@ final class ForkTrial implements LongFunction<Optional<String>> {
     }
 
     /** Returns the longest such standstill. */
-    static long run(long seed) {
+    long run(long seed) {
         World world =
                 World.serving(Setup.of(3 + (int) (seed % 4), ReadMode.LEASE).withQueryGap(SECOND), seed);
         Scheduler scheduler = world.scheduler;
         Faults faults = new Faults(world);
         world.publish(7);
+        scheduler.runFor(calm());
 
         int usual = scheduler.pick(List.of(50, 400, 900));
         int slowest = scheduler.pick(List.of(usual, 3 * usual));

@@ -33,6 +33,7 @@ final class Ledger {
     private BlockInfo head;
     private long term;
     private int replicaCount;
+    private long chainVersion;
     private Runnable subscribe = () -> {};
     private Runnable register = () -> {};
 
@@ -58,8 +59,15 @@ final class Ledger {
     }
 
     /** The feed starts again on an empty folder. */
-    void forgetReplicas() {
+    void loseFolder() {
         replicaCount = 0;
+        chainVersion = 0;
+    }
+
+    /** The feed's folder goes back to when the chain was this one. */
+    void rollBackTo(Chain chain) {
+        replicaCount = chain.replicas();
+        chainVersion = chain.version();
     }
 
     BlockInfo extend() {
@@ -125,7 +133,7 @@ final class Ledger {
             subscribe = () -> {
                 if (world.feedOutages == 0) {
                     subscribe = () -> {};
-                    FromFeed subscription = new FromFeed.Subscribe(SELF, replicaCount);
+                    FromFeed subscription = new FromFeed.Subscribe(SELF, replicaCount, chainVersion);
                     node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, subscription));
                 }
             };
@@ -137,6 +145,8 @@ final class Ledger {
                 }
             };
             register.run();
+        } else if (message instanceof ToFeed.ChainChanged changed && changed.term() >= term && world.feedOutages == 0) {
+            chainVersion = changed.update().toVersion();
         } else if (message instanceof ToFeed.Judged judged && judged.block().equals(unregistered.peek())) {
             judged(judged.verdict());
         }

@@ -5,13 +5,18 @@ import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
 import tipfleet.chain.Registered;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.leader.FleetStatus.Unheard;
+import tipfleet.protocol.leader.FleetStatus.Unheard.Cause;
 import tipfleet.protocol.log.Command;
 
 /** The coordinator's log loses commits. The checkers fail any answer from a tip that the fleet had left. */
@@ -19,6 +24,7 @@ class OldDisksTest {
     private World world;
     private Faults faults;
     private int backup;
+    private Chain early;
 
     /** Some replicas run on, some restart, and fewer than half go back with the coordinator and are the first up. */
     @ParameterizedTest
@@ -163,7 +169,7 @@ class OldDisksTest {
         BlockInfo last = world.publish(3).getLast();
         List<Runnable> restarts = kill(0, 5);
         world.disks.set(0, old);
-        world.ledger.forgetReplicas();
+        world.ledger.loseFolder();
         restoreCoordinators(true);
 
         restarts.get(0).run();
@@ -198,7 +204,7 @@ class OldDisksTest {
 
         world.scheduler.runFor(60 * SECOND);
         assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
-        assertThat(world.status().leading().unheard()).isEqualTo(new Unheard(0, true, List.of(), true));
+        assertThat(world.status().leading().unheard()).isEqualTo(new Unheard(0, Cause.DOUBT, List.of(), true));
         startFeed.run();
         assertWaitsFor(3);
 
@@ -260,21 +266,120 @@ class OldDisksTest {
 
         world.scheduler.runFor(15 * SECOND);
         assertThat(world.status().leading().unheard())
-                .isEqualTo(new Unheard(2, false, List.of("replica-3", "replica-4"), false));
+                .isEqualTo(new Unheard(2, Cause.OUTAGE, List.of("replica-3", "replica-4"), false));
 
         restarts.forEach(Runnable::run);
         assertResumesAt(last);
     }
 
     @Test
-    void onceAllHaveBeenHeardAnOutageWaitsOnlyForMostAgain() {
+    void aFeedThatHasSeenMoreShowsThatVolumesWereRolledBack() {
+        BlockInfo last = rollBackAfterTwoCarriedOnAlone(() -> {});
+        assertWaitsFor(2, "replica-3", "replica-4");
+
+        List.of(3, 4).forEach(world::restartReplica);
+        assertResumesAt(last);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"down", "wiped", "older than the log"})
+    void aFeedThatCannotTellLeavesTheFleetWaitingThroughEveryElection(String feed) {
+        BlockInfo last = rollBackAfterTwoCarriedOnAlone(() -> {
+            switch (feed) {
+                case "down" -> world.scheduler.after(40 * SECOND, faults.loseFeed());
+                case "wiped" -> world.ledger.loseFolder();
+                default -> world.ledger.rollBackTo(early);
+            }
+        });
+
+        for (int i = 0; i < 2; i++) {
+            world.scheduler.runFor(15 * SECOND);
+            assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
+            assertThat(world.status().leading().unheard())
+                    .isEqualTo(new Unheard(1, Cause.NO_WITNESS, List.of("replica-3", "replica-4"), false));
+            world.raft.elect();
+        }
+
+        world.scheduler.runFor(15 * SECOND);
+        List.of(3, 4).forEach(world::restartReplica);
+        assertResumesAt(last);
+    }
+
+    /** The backlog is longer than a replica imports ahead, so the tip must move before anything may be served. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30})
+    void aFeedThatMissedTheLastTipsVouchesOnlyForTheHead(int backlog) {
+        start(5, ReadMode.LEASE, 1);
+        List<Runnable> away = kill(0, 3);
+        List<Runnable> cures = world.replicas.subList(3, 5).stream()
+                .map(replica -> replica.importer.stall())
+                .toList();
+        BlockInfo last =
+                Stream.generate(world.ledger::extend).limit(backlog).toList().getLast();
+        world.scheduler.runFor(SECOND);
+        backup = world.raft.log.size();
+        cures.forEach(Runnable::run);
+        world.scheduler.runUntil(world::tipIsHead, 60 * SECOND);
+        world.scheduler.runFor(SECOND);
+        kill(3, 5);
+        restoreCoordinators();
+        world.promises.logWasLost();
+        away.forEach(Runnable::run);
+
+        for (int i = 0; i < 10; i++) {
+            world.scheduler.runFor(2 * SECOND);
+            world.raft.elect();
+        }
+
+        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 30 * SECOND))
+                .isTrue();
+        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
+        world.check();
+    }
+
+    /** Returns the last tip. The three replicas that know nothing of it are running again. */
+    private BlockInfo rollBackAfterTwoCarriedOnAlone(Runnable befallsTheFeed) {
+        start(5, ReadMode.LEASE, 1);
+        early = world.raft.chain();
+        world.publish(6);
+        backup = world.raft.log.size();
+        List<Runnable> away = kill(0, 3);
+        BlockInfo last = world.publish(3).getLast();
+        kill(3, 5);
+        befallsTheFeed.run();
+        restoreCoordinators(false);
+        away.forEach(Runnable::run);
+        return last;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 3", "false, 4"})
+    void onceAllHaveBeenHeardARestartWaitsOnlyForMostAndTheFeedOrForAllButOne(boolean feedRuns, int replicas) {
         start(5, ReadMode.LEASE, 1);
         restoreCoordinators(true);
         world.awaitCalm(10 * SECOND);
 
-        faults.loseFeed();
+        if (!feedRuns) {
+            faults.loseFeed();
+        }
         List<Runnable> restarts = kill(0, 5);
         List.copyOf(world.raft.nodes).stream().map(faults::kill).toList().forEach(Runnable::run);
+        restarts.subList(0, replicas).forEach(Runnable::run);
+
+        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 5 * SECOND))
+                .isTrue();
+    }
+
+    @Test
+    void anOutageInWhichTheCoordinatorKeptRunningNeverWaitsForTheFeed() {
+        start(5, ReadMode.LEASE, 1);
+        List.copyOf(world.raft.nodes).stream().map(faults::kill).toList().forEach(Runnable::run);
+        world.publish(1);
+
+        faults.loseFeed();
+        List<Runnable> restarts = kill(0, 5);
+        faults.kill(world.raft.leader());
+        world.scheduler.runFor(5 * SECOND);
         restarts.subList(0, 3).forEach(Runnable::run);
 
         assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 5 * SECOND))
@@ -307,7 +412,8 @@ class OldDisksTest {
         world.scheduler.runFor(15 * SECOND);
         world.check();
         assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
-        assertThat(world.status().leading().unheard()).isEqualTo(new Unheard(count, true, List.of(names), false));
+        assertThat(world.status().leading().unheard())
+                .isEqualTo(new Unheard(count, Cause.DOUBT, List.of(names), false));
     }
 
     private void assertResumesAt(BlockInfo last) {
@@ -316,8 +422,10 @@ class OldDisksTest {
         assertThat(world.raft.chain().tip().block()).isEqualTo(last);
     }
 
+    /** The feed goes back too, so that only replicas can tell. */
     private void restoreCoordinators() {
         restoreCoordinators(false);
+        world.ledger.rollBackTo(world.raft.chain());
     }
 
     private void restoreCoordinators(boolean noticed) {

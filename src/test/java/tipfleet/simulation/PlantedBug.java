@@ -46,7 +46,7 @@ enum PlantedBug {
             new Edit("protocol.Timing", "SILENCE = 3 * RENEWAL_INTERVAL", "SILENCE = LEASE + RENEWAL_INTERVAL")),
     NEW_LEADER_RESTARTS_THE_LONG_GRACE(leader("Stragglers", "Math.min(pace, inheritedHead)", "0")),
     FORK_RESTARTS_THE_WAIT_FOR_A_LOWER_BRANCH(
-            ForkTrial.class,
+            ForkTrial.Late.class,
             List.of(leader(
                     "Replay",
                     "before.successors().isEmpty() ? now",
@@ -65,7 +65,7 @@ enum PlantedBug {
                     "headBranch().stream().filter(entry -> entry.order() > tipOrder || !headBranch().containsAll(tipBranch()))"),
             new Edit("chain.Chain", "next.order() <= tipOrder() ||", ""),
             leader(
-                    "Leader",
+                    "ForkPatience",
                     "tip == null || next.height()",
                     "tip == null || next.order() < log.tipOrder() || next.height()")),
     HOLDING_BEFORE_FSYNC(new Edit(
@@ -88,7 +88,11 @@ enum PlantedBug {
     ROLL_CALL_SKIPS_THOSE_WHO_JOINED_SINCE(
             RestoreTrial.class, List.of(leader("RollCall", "log.chain().replicas()", "0"))),
     ROLL_CALL_IGNORES_THE_FEEDS_COUNT(
-            RestoreTrial.class, List.of(leader("RollCall", "Math.max(countedByFeed, replicas)", "0"))),
+            RestoreTrial.class, List.of(leader("RollCall", "Math.max(countedByFeed, feed.replicas())", "0"))),
+    FEED_THAT_HAS_SEEN_MORE_IGNORED(
+            RestoreTrial.Rollback.class, List.of(leader("RollCall", "feed.chainVersion() > chain.version()", "false"))),
+    NO_WITNESS_AFTER_A_RESTART(
+            RestoreTrial.Rollback.class, List.of(leader("RollCall", "restart > log.state().trustedIn()", "false"))),
     LAST_TIP_NOT_PRESUMED(
             RestoreTrial.class, List.of(leader("RollCall", "heldBy.values().forEach(held::addAll);", ""))),
     HOLDING_BEFORE_THE_CHAIN_IS_STORED(RestoreTrial.class, List.of(replica("ImportPlan", "findable && ", ""))),

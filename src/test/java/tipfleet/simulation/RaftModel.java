@@ -28,6 +28,7 @@ final class RaftModel {
     int snapshotIndex;
     boolean hostile;
     long doubt;
+    long restart;
 
     private final Scheduler scheduler;
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
@@ -92,6 +93,14 @@ final class RaftModel {
                 .clear();
         term = state.term() + (noticed ? 1 : 0);
         doubt = noticed ? term : 0;
+        restart = 0;
+    }
+
+    /** Call before a dead node is replaced by a new process. */
+    void nodeRestarts() {
+        if (2 * nodes.stream().filter(CoordinatorHost::isAlive).count() <= nodes.size()) {
+            restart = term + 1;
+        }
     }
 
     /** Rounds go on, and nothing commits. Returns the cure. */

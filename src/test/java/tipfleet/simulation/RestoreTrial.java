@@ -16,12 +16,27 @@ import tipfleet.protocol.leader.Policy;
  * forks. Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
  * the feed and the replicas that were away, and the replicas start one by one in any order, with elections between.
  */
-final class RestoreTrial implements LongFunction<Optional<String>> {
+class RestoreTrial implements LongFunction<Optional<String>> {
+    /**
+     * The coordinator's disks show nothing, as when volumes are rolled back. The feed may be late or wiped, unless the fleet
+     * has grown.
+     */
+    static final class Rollback extends RestoreTrial {
+        @Override
+        boolean disksShowIt() {
+            return false;
+        }
+    }
+
+    boolean disksShowIt() {
+        return true;
+    }
+
     /** What broke in the first seeds. */
-    static List<String> failures(long count) {
+    List<String> failures(long count) {
         return LongStream.range(0, count)
                 .parallel()
-                .mapToObj(seed -> new RestoreTrial().apply(seed).map(what -> what + " in seed " + seed))
+                .mapToObj(seed -> apply(seed).map(what -> what + " in seed " + seed))
                 .flatMap(Optional::stream)
                 .toList();
     }
@@ -31,7 +46,7 @@ final class RestoreTrial implements LongFunction<Optional<String>> {
         return Violation.of(() -> new Run(new Scheduler(seed, false)).run());
     }
 
-    private static final class Run {
+    private final class Run {
         private final Scheduler scheduler;
         private final World world;
         private final Faults faults;
@@ -44,7 +59,10 @@ final class RestoreTrial implements LongFunction<Optional<String>> {
         }
 
         void run() {
-            int founders = scheduler.random.nextInt(2, world.setup.replicas() + 1);
+            // In half of the rollbacks nobody joins, and those that go away hear of nothing after the snapshot.
+            boolean leaveAtOnce = !disksShowIt() && scheduler.chance(0.5);
+            int founders =
+                    leaveAtOnce ? world.setup.replicas() : scheduler.random.nextInt(2, world.setup.replicas() + 1);
             List<Runnable> joins =
                     world.replicas.stream().skip(founders).map(faults::kill).toList();
             world.publish(3);
@@ -55,7 +73,9 @@ final class RestoreTrial implements LongFunction<Optional<String>> {
             if (!joins.isEmpty() || scheduler.chance(0.7)) {
                 joins.forEach(Runnable::run);
                 scheduler.runFor(SECOND);
-                world.publish(1);
+                if (!leaveAtOnce) {
+                    world.publish(1);
+                }
                 away = inSomeOrder().subList(0, scheduler.random.nextInt(world.setup.replicas() - 1));
                 away.forEach(faults::kill);
                 scheduler.runFor(3 * SECOND);
@@ -63,16 +83,20 @@ final class RestoreTrial implements LongFunction<Optional<String>> {
             publishUntilThePowerFails();
 
             // The first replica or the feed is left to tell of those that joined.
-            boolean feedTells = scheduler.chance(0.5);
+            boolean feedMustTell = !disksShowIt() && !joins.isEmpty();
+            boolean feedTells = scheduler.chance(0.5) || feedMustTell;
             if (!feedTells) {
-                world.ledger.forgetReplicas();
+                world.ledger.loseFolder();
             }
             double forgetful = scheduler.pick(List.of(0.5, 1.0));
             away.stream()
                     .filter(replica -> (feedTells || replica.index > 0) && scheduler.chance(forgetful))
                     .forEach(replica -> world.disks.set(
                             replica.index, scheduler.chance(0.5) ? new Disk() : oldDisks.get(replica.index)));
-            world.raft.forgetAfter(backup, true);
+            if (!disksShowIt() && !feedMustTell) {
+                scheduler.after(scheduler.millis(0, 20_000), faults.loseFeed());
+            }
+            world.raft.forgetAfter(backup, disksShowIt());
             world.promises.logWasLost();
             startAgain();
         }

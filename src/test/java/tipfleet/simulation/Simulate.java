@@ -55,12 +55,15 @@ public final class Simulate {
     }
 
     @Command(description = "Times the tip's standstills when faults, slow imports and bursts of forks coincide.")
-    void forks(@Parameters(paramLabel = "COUNT", defaultValue = "2000") long count) {
+    void forks(
+            @Parameters(paramLabel = "COUNT", defaultValue = "2000") long count,
+            @Option(names = "--after-calm", description = "Begin 5 s after the first election.") boolean afterCalm) {
+        ForkTrial trial = afterCalm ? new ForkTrial.AfterCalm() : new ForkTrial();
         LongAccumulator longest = new LongAccumulator(Math::max, 0);
         List<String> failures = LongStream.range(0, count)
                 .parallel()
-                .mapToObj(seed -> Violation.of(() -> longest.accumulate(ForkTrial.run(seed)))
-                        .map(what -> what + " in seed " + seed))
+                .mapToObj(seed ->
+                        Violation.of(() -> longest.accumulate(trial.run(seed))).map(what -> what + " in seed " + seed))
                 .flatMap(Optional::stream)
                 .toList();
         failures.stream().sorted(Comparator.reverseOrder()).limit(10).forEach(System.out::println);
@@ -70,8 +73,11 @@ public final class Simulate {
     }
 
     @Command(description = "Restores the coordinator from a backup, and starts the replicas in any order.")
-    int restores(@Parameters(paramLabel = "COUNT", defaultValue = "2000") long count) {
-        List<String> failures = RestoreTrial.failures(count);
+    int restores(
+            @Parameters(paramLabel = "COUNT", defaultValue = "2000") long count,
+            @Option(names = "--volumes", description = "Roll back whole volumes, so that the files show nothing.")
+                    boolean volumes) {
+        List<String> failures = (volumes ? new RestoreTrial.Rollback() : new RestoreTrial()).failures(count);
         failures.stream().limit(20).forEach(System.out::println);
         System.out.printf("%d of %d seeds broke a promise.%n", failures.size(), count);
         return failures.isEmpty() ? 0 : 1;

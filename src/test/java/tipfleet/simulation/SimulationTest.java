@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,13 +31,26 @@ class SimulationTest {
 
     @Test
     void theLeadersWaitsDoNotAddUpWhenForksBurstAndImportsAreSlow() {
-        assertThat(LongStream.range(0, 500).parallel().mapToObj(new ForkTrial()).flatMap(Optional::stream))
-                .isEmpty();
+        for (LongFunction<Optional<String>> trial :
+                List.of(new ForkTrial(), new ForkTrial.AfterCalm(), new ForkTrial.Late())) {
+            assertThat(LongStream.range(0, 500).parallel().mapToObj(trial).flatMap(Optional::stream))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aSecondStragglerOnANewBranchGetsOnlyWhatIsLeftOfTheFirstOnesTime() {
+        assertThat(new ForkTrial().apply(22_050)).isEmpty();
     }
 
     @Test
     void noRestoreFromABackupMovesTheTipBack() {
-        assertThat(RestoreTrial.failures(1_000)).isEmpty();
+        assertThat(new RestoreTrial().failures(1_000)).isEmpty();
+    }
+
+    @Test
+    void noRollbackOfVolumesMovesTheTipBack() {
+        assertThat(new RestoreTrial.Rollback().failures(1_000)).isEmpty();
     }
 
     @Test

@@ -83,6 +83,7 @@ final class World {
 
     void restartCoordinator(int index) {
         if (!raft.nodes.get(index).isAlive()) {
+            raft.nodeRestarts();
             raft.nodes.set(index, newCoordinator(index));
             raft.membersChanged();
         }

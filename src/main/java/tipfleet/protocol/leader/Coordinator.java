@@ -30,8 +30,9 @@ public final class Coordinator {
     private final Feeds feeds;
     private @Nullable Election election;
     private @Nullable Leader leader;
+    private boolean feedTurnedAway;
 
-    private record Election(long term, long at) {}
+    private record Election(long term, long restart, long at) {}
 
     public Coordinator(Policy policy, Effects effects) {
         this.policy = policy;
@@ -41,7 +42,6 @@ public final class Coordinator {
 
     /** Takes each committed command, in the log's order. */
     public void committed(Command command, long now) {
-        boolean doubted = leader != null && leader.doubtsLog();
         Outcome outcome = log.apply(command, now);
         if (election == null) {
             return;
@@ -52,11 +52,9 @@ public final class Coordinator {
         } else if (leader != null) {
             leader.committed(command, outcome, now);
             feeds.committed(term, command, outcome, log.chain(), leader.tipStartsIn(now));
-            if (doubted && !leader.doubtsLog()) {
-                feeds.announce(term);
-            }
+            recallFeeds(leader);
         } else if (log.state().term() == term) {
-            leader = new Leader(term, election.at(), policy, log, effects);
+            leader = new Leader(term, election.restart(), election.at(), policy, log, effects);
             replicaLinks.announceToAll(leader.announcement(now));
             feeds.announce(term);
         }
@@ -72,10 +70,11 @@ public final class Coordinator {
      * This node has won an election. It starts to act when its first entry has been applied.
      *
      * @param doubt the log may have lost commits from before this term; or 0
+     * @param restart the last term that began with most coordinator nodes restarting; or 0
      */
-    public void elected(long term, long doubt, long now) {
+    public void elected(long term, long doubt, long restart, long now) {
         deposed();
-        election = new Election(term, now);
+        election = new Election(term, restart, now);
         effects.propose(term, new Command.BeginTerm(term, doubt));
     }
 
@@ -83,6 +82,7 @@ public final class Coordinator {
     public void deposed() {
         election = null;
         leader = null;
+        feedTurnedAway = false;
         feeds.unsubscribeAll();
     }
 
@@ -110,6 +110,7 @@ public final class Coordinator {
             switch (message) {
                 case ToCoordinator.Renewal renewal -> leader.renewed(link, renewal, now);
             }
+            recallFeeds(leader);
         }
     }
 
@@ -124,18 +125,22 @@ public final class Coordinator {
         feeds.closed(link);
     }
 
-    /** A chain that is in doubt would misjudge blocks, and one added to it would hide what the replicas bring. */
     public void fromFeed(Outbox<ToFeed> link, FromFeed message) {
-        if (leader != null && message instanceof FromFeed.Subscribe subscribe) {
-            leader.feedHeard(subscribe.replicas());
+        if (leader == null) {
+            return;
         }
-        if (leader != null && !leader.doubtsLog()) {
-            switch (message) {
-                case FromFeed.Subscribe subscribe ->
-                    feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), Timing.MAX_HANDOVER_LEAD);
-                case FromFeed.Register register ->
-                    effects.propose(leader.term(), new Command.RegisterBlock(register.block(), policy.maxAhead()));
-            }
+        if (message instanceof FromFeed.Subscribe subscribe) {
+            leader.feedHeard(subscribe);
+        }
+        if (!leader.admitsFeed()) {
+            feedTurnedAway = true;
+            return;
+        }
+        switch (message) {
+            case FromFeed.Subscribe subscribe ->
+                feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), Timing.MAX_HANDOVER_LEAD);
+            case FromFeed.Register register ->
+                effects.propose(leader.term(), new Command.RegisterBlock(register.block(), policy.maxAhead()));
         }
     }
 
@@ -170,5 +175,13 @@ public final class Coordinator {
     public FleetStatus status(long now) {
         boolean started = leader == null ? now >= log.tipStartsBy() : leader.tipStartsIn(now) == 0;
         return StatusReport.of(log.state(), started ? log.chain() : log.chainBeforeTip(), leader, now);
+    }
+
+    /** A feed answers each announcement by subscribing and asking again. */
+    private void recallFeeds(Leader leader) {
+        if (feedTurnedAway && leader.admitsFeed()) {
+            feedTurnedAway = false;
+            feeds.announce(leader.term());
+        }
     }
 }

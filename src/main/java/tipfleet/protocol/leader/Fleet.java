@@ -30,6 +30,7 @@ final class Fleet {
 
     private final Replay log;
     private final RosterLog rosterLog;
+    private final RollCall rollCall;
     private final Standstill standstill;
     private final Effects effects;
     private final Census census;
@@ -39,15 +40,25 @@ final class Fleet {
 
     private long nextSweepAt;
     private long benchings;
+    private long faultSeenAt;
 
-    Fleet(long electedAt, Policy policy, Replay log, RosterLog rosterLog, Standstill standstill, Effects effects) {
+    Fleet(
+            long electedAt,
+            Policy policy,
+            Replay log,
+            RosterLog rosterLog,
+            RollCall rollCall,
+            Standstill standstill,
+            Effects effects) {
         this.standstill = standstill;
         this.log = log;
         this.rosterLog = rosterLog;
+        this.rollCall = rollCall;
         this.effects = effects;
         this.census = new Census(policy);
         this.paceKnownAt = electedAt + Timing.RENEWAL_INTERVAL;
         this.nextSweepAt = electedAt;
+        this.faultSeenAt = electedAt;
         // An earlier leader granted only what a quorum round before this election covered.
         long inheritedEnd = electedAt + Timing.atMost(Timing.LEASE);
         for (RosterEntry entry : log.state().roster()) {
@@ -67,6 +78,11 @@ final class Fleet {
 
     long benchings() {
         return benchings;
+    }
+
+    /** When a replica was last found to be gone; or the election, which hides what the last leader had found. */
+    long faultSeenAt() {
+        return faultSeenAt;
     }
 
     /** The incarnation that has this id. It keeps the id until it is logged as gone and its lease has ended. */
@@ -92,21 +108,21 @@ final class Fleet {
         if (member.state == BENCHED && state == SERVING) {
             member.probation.returned(now);
         }
-        move(member, state);
+        move(member, state, now);
         nextSweepAt = Math.min(nextSweepAt, member.left ? now + SWEEP_SPACING : member.silentAt());
     }
 
     void bench(Member member, long now) {
         benchings++;
         member.probation.benched(now);
-        move(member, BENCHED);
+        move(member, BENCHED, now);
     }
 
-    void drainChanged(Member member) {
+    void drainChanged(Member member, long now) {
         member.drained = log.state().isDrained(member.id);
         census.recount(member, log.chain().lastFork());
         if (member.drained && member.state != GONE) {
-            move(member, BENCHED);
+            move(member, BENCHED, now);
         }
     }
 
@@ -131,7 +147,7 @@ final class Fleet {
         long next = Timing.NEVER;
         for (Member member : List.copyOf(members.values())) {
             if (now >= member.silentAt()) {
-                move(member, GONE);
+                move(member, GONE, now);
             }
             if (member.state != GONE) {
                 next = Math.min(next, member.silentAt());
@@ -180,6 +196,8 @@ final class Fleet {
             return GONE;
         } else if (member.drained) {
             return BENCHED;
+        } else if (log.tipOrder() < rollCall.oldestServable()) {
+            return CATCHING_UP;
         } else if (member.state == SERVING) {
             return member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
         } else if (member.state == BENCHED && member.holdings != null) {
@@ -199,8 +217,9 @@ final class Fleet {
                 && (pace <= log.tipOrder() || member.progress(log.chain().lastFork()) >= pace);
     }
 
-    private void move(Member member, ReplicaState state) {
+    private void move(Member member, ReplicaState state, long now) {
         if (member.state != state) {
+            faultSeenAt = state == GONE ? now : faultSeenAt;
             boolean served = member.state == SERVING;
             member.state = state;
             if (served) {

@@ -50,11 +50,19 @@ public record FleetStatus(
      * Who must be heard before the tip is known to be the last one served.
      *
      * @param count how many more replicas
-     * @param inDoubt whether the log may have lost commits, so that it is all of them
      * @param absent those that it can name
      * @param feed whether the feed must be heard too
      */
-    public record Unheard(int count, boolean inDoubt, List<String> absent, boolean feed) {}
+    public record Unheard(int count, Cause cause, List<String> absent, boolean feed) {
+        public enum Cause {
+            /** No replica was in contact until just now, so most must be heard. */
+            OUTAGE,
+            /** Most coordinator nodes have restarted, so the feed or nearly all replicas must be heard. */
+            NO_WITNESS,
+            /** The log may have lost commits, so the feed and all replicas must be heard. */
+            DOUBT
+        }
+    }
 
     /** Why the tip is not moving at this moment. Each is normal for a moment, and an alarm if it lasts. */
     public enum Wait {
@@ -66,7 +74,7 @@ public record FleetStatus(
         MOST_REPLICAS,
         /** Those who lack the next block are still within their grace. */
         STRAGGLERS,
-        /** A new branch is arriving, and is still lower than the tip. */
+        /** What all hold of a new branch is lower than the tip, and they are importing more of it. */
         REST_OF_FORK,
         /** Leases on the present tip are being cut, or the new tip is being committed. */
         HANDOVER;

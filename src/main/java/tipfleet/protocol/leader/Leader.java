@@ -6,7 +6,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.Registered;
 import tipfleet.chain.Sources;
-import tipfleet.chain.Tip;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
@@ -14,20 +13,12 @@ import tipfleet.protocol.leader.FleetStatus.Wait;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.RosterEntry;
+import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 
 /** One term of leadership. A renewal costs the same at any size of fleet; a block or a tip costs a message to each. */
 final class Leader {
-    /** A branch that is lower than the tip is taken to be complete when no block has followed for this long. */
-    private static final long FORK_QUIET = 750 * Timing.MILLISECOND;
-
-    /**
-     * The tip goes to a lower branch once it has stood still for this long, which is inside P4's 3 s. Counted from the
-     * fork, it would add to whatever the tip had been waiting for until then.
-     */
-    private static final long FORK_PATIENCE = 2_500 * Timing.MILLISECOND;
-
     private final long term;
     private final Replay log;
     private final Effects effects;
@@ -42,16 +33,16 @@ final class Leader {
     private List<Registered> successors;
     private long nextTipAt = Timing.NEVER;
 
-    Leader(long term, long electedAt, Policy policy, Replay log, Effects effects) {
+    Leader(long term, long restart, long electedAt, Policy policy, Replay log, Effects effects) {
         this.term = term;
         this.log = log;
         this.effects = effects;
         rosterLog = new RosterLog(term, effects);
-        fleet = new Fleet(electedAt, policy, log, rosterLog, standstill, effects);
-        stragglers = new Stragglers(policy, log, fleet);
+        rollCall = new RollCall(term, restart, policy, log, effects);
+        fleet = new Fleet(electedAt, policy, log, rosterLog, rollCall, standstill, effects);
+        stragglers = new Stragglers(policy, log, fleet, standstill);
         grants = new Grants(term, log, effects);
         handover = new Handover(term, policy, log, fleet, grants, effects);
-        rollCall = new RollCall(term, policy, log, effects);
         successors = log.chain().successors();
     }
 
@@ -146,7 +137,8 @@ final class Leader {
         }
 
         Registered next = nextTip();
-        long readyAt = next == null || !trustsLog ? Timing.NEVER : Math.max(grants.notBefore(), forkSettlesAt(next));
+        long readyAt =
+                next == null || !trustsLog ? Timing.NEVER : Math.max(grants.notBefore(), forkSettlesAt(next, now));
         if (next != null && now >= readyAt) {
             handover.advance(next, now);
         } else {
@@ -181,12 +173,12 @@ final class Leader {
         return Math.max(0, grants.notBefore() - now);
     }
 
-    void feedHeard(int replicas) {
-        rollCall.feedHeard(replicas);
+    void feedHeard(FromFeed.Subscribe feed) {
+        rollCall.feedHeard(feed);
     }
 
-    boolean doubtsLog() {
-        return rollCall.doubtsLog();
+    boolean admitsFeed() {
+        return rollCall.admitsFeed();
     }
 
     Fleet fleet() {
@@ -251,15 +243,19 @@ final class Leader {
 
     private void drainChanged(@Nullable Member member, long now) {
         if (member != null) {
-            fleet.drainChanged(member);
+            fleet.drainChanged(member, now);
             grants.push(member, now);
         }
     }
 
-    /** The newest successor of the tip that every serving replica holds. */
+    /**
+     * The newest successor of the tip that every serving replica holds. Blocks that a lost history may have served take
+     * an epoch each, so that none of its epochs is served again.
+     */
     private @Nullable Registered nextTip() {
         long held = fleet.census().heldByAllServing();
-        for (Registered successor : successors.reversed()) {
+        boolean oneByOne = log.tipOrder() < rollCall.oldestServable();
+        for (Registered successor : oneByOne ? successors : successors.reversed()) {
             if (successor.order() <= held) {
                 return successor;
             }
@@ -267,21 +263,15 @@ final class Leader {
         return null;
     }
 
-    /** Going down to a branch that is still arriving would make payments that are on both branches blink out. */
-    private long forkSettlesAt(Registered next) {
-        Tip tip = log.chain().tip();
-        if (tip == null || next.height() >= tip.block().height()) {
-            return Timing.LONG_AGO;
-        }
-        long quietAt = next.equals(successors.getLast()) ? log.registeredAt() + FORK_QUIET : Timing.NEVER;
-        return Math.min(quietAt, log.behindSince() + FORK_PATIENCE);
+    private long forkSettlesAt(Registered next, long now) {
+        return ForkPatience.endsAt(log, next, fleet.faultSeenAt(), now);
     }
 
     private Wait waitingFor(@Nullable Registered next, long now) {
         if (successors.isEmpty()) {
             return Wait.NOTHING;
         } else if (next != null) {
-            return now < forkSettlesAt(next) ? Wait.REST_OF_FORK : Wait.HANDOVER;
+            return now < forkSettlesAt(next, now) ? Wait.REST_OF_FORK : Wait.HANDOVER;
         } else if (fleet.census().durable() <= log.tipOrder()) {
             return Wait.COPIES;
         }

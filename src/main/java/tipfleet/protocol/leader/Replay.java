@@ -32,7 +32,6 @@ final class Replay {
     private long tipOrder;
     private long tipStartsBy = Timing.LONG_AGO;
     private long unknownLeasesEnd = Timing.LONG_AGO;
-    private long registeredAt = Timing.LONG_AGO;
     private long behindSince = Timing.LONG_AGO;
 
     Outcome apply(Command command, long now) {
@@ -46,7 +45,6 @@ final class Replay {
                 tipStartsBy = now + Timing.atMost(move.startsInNanos());
                 behindSince = now;
             } else {
-                registeredAt = now;
                 behindSince = before.successors().isEmpty() ? now : behindSince;
             }
         } else if (outcome instanceof Outcome.ChainReplaced) {
@@ -99,11 +97,6 @@ final class Replay {
     /** By this time, the leases of replicas whose removal is hidden in a snapshot have ended. */
     long unknownLeasesEnd() {
         return unknownLeasesEnd;
-    }
-
-    /** When the head was registered. */
-    long registeredAt() {
-        return registeredAt;
     }
 
     /** If the tip has successors: since when it has had some without moving. Neither a fork nor an election resets it. */

@@ -5,13 +5,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import tipfleet.chain.Chain;
 import tipfleet.chain.LostHistory;
 import tipfleet.ledger.Hash;
+import tipfleet.protocol.leader.Attendance.Standing;
 import tipfleet.protocol.leader.FleetStatus.Unheard;
+import tipfleet.protocol.leader.FleetStatus.Unheard.Cause;
 import tipfleet.protocol.log.Command;
-import tipfleet.protocol.log.RosterEntry;
+import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator.Memory;
 
 /**
@@ -19,62 +20,58 @@ import tipfleet.protocol.message.ToCoordinator.Memory;
  * gone back in time. But replicas remember the newest chain that they have heard, and one that has gone further than the
  * log is adopted, whenever it comes.
  *
- * <p>That, or Raft's word that most logs are copies, puts the log <em>in doubt</em>. Then every replica must be heard,
- * since any two may have carried the tip on alone: those of the roster, gone or not, and as many more as the adopted
- * chain or the feed counts. The feed must be heard too, as it may be alone in knowing that others have joined. A drain
- * from an earlier term excuses no replica, as the log may have lost its undoing.
+ * <p>That, a feed that has seen more than the log, or Raft's word that most logs are copies, puts the log <em>in
+ * doubt</em>. Then every replica must be heard, since any two may have carried the tip on alone: those of the roster, gone
+ * or not, and as many more as the adopted chain or the feed counts. The feed must be heard too, as it may be alone in
+ * knowing that others have joined.
  *
  * <p>Without such a sign, waiting for all would turn each dead replica into an outage. Disks go back only across a
  * restart, which outlasts a lease, so one replica that was in contact until just now vouches for the log, and an ordinary
- * failover waits for nobody. Otherwise most of the fleet must be heard, not counting those on empty disks, or all
- * of it.
+ * failover waits for nobody. Otherwise most of the fleet must be heard, not counting those on empty disks, or all of it.
+ * And if most coordinator nodes have restarted, a <em>witness</em> must rule out that a few replicas went on alone: the
+ * feed, through which every block has passed, or so many replicas that the rest are too few to have made a tip. The
+ * feed shows only that the log lacks no block, so on its word alone nothing older than the log's head is served.
  *
  * <p>No wait has a time limit. Only an operator can go on without a replica, by draining it, or without the feed,
  * by starting an empty one.
  */
 final class RollCall {
+    /** The feed stores in the background. One that is more events than this behind the last block has an old disk. */
+    private static final int FEED_LAG = 8;
+
     private final long term;
     private final Policy policy;
     private final Replay log;
     private final Effects effects;
+    private final Attendance attendance;
     private final int fleet;
     private final int most;
-
-    /** Heard or drained in this term. */
-    private final Set<String> accountedFor = new HashSet<>();
-
-    /** Those of them that could have forgotten any tip. */
-    private final Set<String> blank = new HashSet<>();
-
-    /** The roster, and all that are accounted for. */
-    private final Set<String> known = new HashSet<>();
-
-    /** Of the roster, and neither heard nor drained. */
-    private final Set<String> absent = new TreeSet<>();
-
-    /** Those, and any unheard whose drain was made before this term or has been undone. */
-    private final Set<String> absentInDoubt = new TreeSet<>();
+    private final long inheritedHead;
 
     /** For each replica that has been heard, its {@link Memory#held}. */
     private final Map<String, List<Hash>> heldBy = new HashMap<>();
 
     private boolean feedHeard;
     private int countedByFeed;
+    private boolean feedWitnessed;
     private boolean vouchedFor;
+    private boolean needsWitness;
     private int adoptionsInFlight;
     private Chain lastProposed = Chain.EMPTY;
 
-    RollCall(long term, Policy policy, Replay log, Effects effects) {
+    /** @param restart the last term that began with most coordinator nodes restarting; or 0 */
+    RollCall(long term, long restart, Policy policy, Replay log, Effects effects) {
         this.term = term;
         this.policy = policy;
         this.log = log;
         this.effects = effects;
+        attendance = new Attendance(log.state());
         fleet = log.state().fleetSize();
         int holdersOfAnyTip = Math.max(Math.ceilDiv(fleet, 2), policy.minCopies());
         most = fleet - holdersOfAnyTip + 1;
-        log.state().roster().stream().map(RosterEntry::id).forEach(known::add);
-        known.stream().filter(replica -> !log.state().isDrained(replica)).forEach(absent::add);
-        absentInDoubt.addAll(known);
+        inheritedHead = log.chain().headOrder();
+        needsWitness = restart > log.state().trustedIn();
+        reviewWitnesses();
     }
 
     void heard(String replica, Memory memory) {
@@ -83,33 +80,36 @@ final class RollCall {
             adopt(newer, true);
         }
         vouchedFor |= memory.inContact();
-        if (memory.blank() && log.chain().version() > 0 && !accountedFor.contains(replica)) {
-            blank.add(replica);
-        }
+        // The last leader let it serve, and so had heard its witness.
+        needsWitness &= !(memory.inContact() && memory.serving());
         heldBy.put(replica, memory.held());
-        accountFor(replica);
+        attendance.heard(replica, memory.blank() && log.chain().version() > 0);
+        reviewWitnesses();
     }
 
-    void feedHeard(int replicas) {
+    void feedHeard(FromFeed.Subscribe feed) {
         feedHeard = true;
-        countedByFeed = Math.max(countedByFeed, replicas);
+        countedByFeed = Math.max(countedByFeed, feed.replicas());
+        Chain chain = log.chain();
+        if (feed.chainVersion() > chain.version() && !vouchedFor && !isInDoubt()) {
+            adopt(chain, true);
+        }
+        feedWitnessed |= feed.chainVersion() >= chain.headOrder() - (feed.chainVersion() == 0 ? 0 : FEED_LAG);
     }
 
-    /** Draining gives up on a replica. Undoing that matters only to a doubt: it must not stop a fleet that serves. */
+    /** Draining gives up on a replica. */
     void drainChanged(String replica) {
-        if (log.state().isDrained(replica)) {
-            accountFor(replica);
-        } else if (!heldBy.containsKey(replica)) {
-            absentInDoubt.add(replica);
-        }
+        attendance.drainChanged(replica, log.state().isDrained(replica));
+        reviewWitnesses();
     }
 
     /** Ends a doubt, if nobody is left to hear. */
     void advance() {
-        if (log.state().inDoubt() && adoptionsInFlight == 0 && feedHeard && missing() == 0) {
+        if (log.state().inDoubt() && adoptionsInFlight == 0 && feedHeard && missingOfAll() == 0) {
             Set<Hash> held = new HashSet<>();
             heldBy.values().forEach(held::addAll);
             vouchedFor = true;
+            needsWitness = false;
             adopt(LostHistory.presumeServed(log.chain(), held, policy.forkWindow()), false);
         }
     }
@@ -118,37 +118,64 @@ final class RollCall {
         adoptionsInFlight--;
     }
 
-    /** Whether the log is in doubt, or is about to be. */
-    boolean doubtsLog() {
-        return log.state().inDoubt() || adoptionsInFlight > 0;
+    /**
+     * A chain that has lost its end would misjudge blocks, and one added to it would hide what the replicas bring. And a
+     * feed that was shown it would witness it to the next leader.
+     */
+    boolean admitsFeed() {
+        return !lacksWitness() && !isInDoubt();
     }
 
     /** Whether the log's tip may be granted and moved. */
     boolean trustsLog() {
-        return !doubtsLog() && missing() == 0;
+        return admitsFeed() && missingOfMost() == 0;
+    }
+
+    /** No tip of a lower order may be served, as a later one may have been. */
+    long oldestServable() {
+        return needsWitness ? inheritedHead : 0;
     }
 
     Unheard unheard() {
-        boolean inDoubt = log.state().inDoubt();
-        List<String> names = missing() == 0 ? List.of() : List.copyOf(inDoubt ? absentInDoubt : absent);
-        return new Unheard(missing(), inDoubt, names, inDoubt && !feedHeard);
-    }
-
-    /** How many more replicas must be accounted for. */
-    private int missing() {
         if (log.state().inDoubt()) {
-            int counted = Math.max(log.chain().replicas(), countedByFeed);
-            return absentInDoubt.size() + Math.max(0, counted - known.size());
+            return new Unheard(missingOfAll(), Cause.DOUBT, attendance.names(Standing::mayKnowBetter), !feedHeard);
+        } else if (lacksWitness() && missingOfMost() == 0) {
+            return new Unheard(missingAsWitness(), Cause.NO_WITNESS, attendance.names(Standing::mayKnowBetter), false);
         }
-        int needed = Math.min(fleet, most + blank.size());
-        return vouchedFor ? 0 : Math.clamp(needed - accountedFor.size(), 0, absent.size());
+        List<String> names = missingOfMost() == 0 ? List.of() : attendance.names(Standing.AWAITED::equals);
+        return new Unheard(missingOfMost(), Cause.OUTAGE, names, false);
     }
 
-    private void accountFor(String replica) {
-        accountedFor.add(replica);
-        known.add(replica);
-        absent.remove(replica);
-        absentInDoubt.remove(replica);
+    /** Once met, the need stays met: undoing a drain must not stop a fleet that serves. */
+    private void reviewWitnesses() {
+        needsWitness = needsWitness && missingAsWitness() > 0;
+    }
+
+    private boolean lacksWitness() {
+        return needsWitness && !feedWitnessed;
+    }
+
+    private boolean isInDoubt() {
+        return log.state().inDoubt() || adoptionsInFlight > 0;
+    }
+
+    private int missingOfAll() {
+        int counted = Math.max(log.chain().replicas(), countedByFeed);
+        return attendance.count(Standing::mayKnowBetter) + Math.max(0, counted - attendance.size());
+    }
+
+    private int missingAsWitness() {
+        int spared = Math.max(0, policy.minCopies() - 1 - attendance.count(Standing.BLANK::equals));
+        return Math.max(0, missingOfAll() - spared);
+    }
+
+    private int missingOfMost() {
+        if (vouchedFor) {
+            return 0;
+        }
+        int needed = Math.min(fleet, most + attendance.count(Standing.BLANK::equals));
+        return Math.clamp(
+                needed - attendance.count(Standing::isAccountedFor), 0, attendance.count(Standing.AWAITED::equals));
     }
 
     private void adopt(Chain chain, boolean provisional) {

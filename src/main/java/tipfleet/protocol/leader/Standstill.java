@@ -5,11 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tipfleet.chain.BlockInfo;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.leader.FleetStatus.Wait;
 
-/** Accounts for the time between one tip and the next. It decides nothing. */
+/** Accounts for the time between one tip and the next. */
 final class Standstill {
     private static final long SLOW = Timing.SECOND;
     private static final int REPLICAS_NAMED = 4;
@@ -28,6 +29,13 @@ final class Standstill {
             reason = newReason;
             reasonSince = now;
         }
+    }
+
+    /** How much of this standstill the leader has chosen: all but the waits that P4 allows without limit. */
+    long chosenNanos(long now) {
+        return Stream.of(Wait.STRAGGLERS, Wait.REST_OF_FORK, Wait.HANDOVER)
+                .mapToLong(wait -> waitedNanos.getOrDefault(wait, 0L) + (wait == reason ? now - reasonSince : 0))
+                .sum();
     }
 
     void stoppedServing(Member member) {

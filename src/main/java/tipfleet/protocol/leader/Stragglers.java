@@ -22,16 +22,18 @@ final class Stragglers {
     private final Policy policy;
     private final Replay log;
     private final Fleet fleet;
+    private final Standstill standstill;
     private final Census census;
     private final long inheritedHead;
     private final Queue<Due> shortTimers = new PriorityQueue<>(SOONEST);
     private final Queue<Due> longTimers = new PriorityQueue<>(SOONEST);
     private long nextDeadline = Timing.NEVER;
 
-    Stragglers(Policy policy, Replay log, Fleet fleet) {
+    Stragglers(Policy policy, Replay log, Fleet fleet, Standstill standstill) {
         this.policy = policy;
         this.log = log;
         this.fleet = fleet;
+        this.standstill = standstill;
         this.census = fleet.census();
         Registered head = log.chain().head();
         this.inheritedHead = head == null ? 0 : head.order();
@@ -56,7 +58,7 @@ final class Stragglers {
         if (inherited > possible) {
             start(longTimers, inherited, now + policy.doubleGraceNanos());
         }
-        start(longTimers, pace, now + policy.longGraceNanos());
+        start(longTimers, pace, now + (possible > log.tipOrder() ? policy.longGraceNanos() : longGraceLeft(now)));
 
         List<Member> benched = new ArrayList<>();
         while (firstDue(longTimers) <= now) {
@@ -72,6 +74,12 @@ final class Stragglers {
 
     long nextDeadline() {
         return nextDeadline;
+    }
+
+    /** A fork can find a second straggler before the tip has moved, and two long graces would outlast P4's 3 s. */
+    private long longGraceLeft(long now) {
+        long left = Timing.LONGEST_STANDSTILL - standstill.chosenNanos(now);
+        return Math.min(policy.longGraceNanos(), Math.max(policy.doubleGraceNanos(), left));
     }
 
     private void start(Queue<Due> timers, long order, long at) {

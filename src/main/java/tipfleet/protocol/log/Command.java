@@ -31,7 +31,7 @@ public sealed interface Command {
     /**
      * Takes back from the replicas what this log has lost. The chain stays as it is unless that one supersedes it.
      *
-     * @param provisional true for one replica's copy, which puts the log in doubt, since another may know still more;
+     * @param provisional true puts the log in doubt, since others may know still more than the one that has been heard;
      *     false when all have been heard, which ends the doubt
      */
     record AdoptChain(long term, Chain chain, boolean provisional) implements Command {}

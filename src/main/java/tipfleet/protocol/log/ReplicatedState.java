@@ -30,6 +30,7 @@ public final class ReplicatedState {
     private int fleetSize;
     private boolean inDoubt;
     private long doubtEndedIn;
+    private long trustedIn;
     private @Nullable BlockInfo tooDeepFork;
 
     /**
@@ -37,6 +38,7 @@ public final class ReplicatedState {
      *
      * @param roster the least recently changed first
      * @param doubtEndedIn the last term in which every replica was heard
+     * @param trustedIn the last term in which the tip reached the head or a doubt ended
      * @param tooDeepFork the last block refused as too deep a fork, if none has been registered since
      */
     public record Snapshot(
@@ -47,8 +49,9 @@ public final class ReplicatedState {
             int fleetSize,
             boolean inDoubt,
             long doubtEndedIn,
+            long trustedIn,
             @Nullable BlockInfo tooDeepFork) {
-        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), 0, false, 0, null);
+        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), 0, false, 0, 0, null);
     }
 
     public ReplicatedState(Snapshot snapshot) {
@@ -56,6 +59,7 @@ public final class ReplicatedState {
         chain = snapshot.chain();
         inDoubt = snapshot.inDoubt();
         doubtEndedIn = snapshot.doubtEndedIn();
+        trustedIn = snapshot.trustedIn();
         tooDeepFork = snapshot.tooDeepFork();
         drained.addAll(snapshot.drained());
         snapshot.roster().forEach(this::put);
@@ -71,6 +75,7 @@ public final class ReplicatedState {
                 fleetSize,
                 inDoubt,
                 doubtEndedIn,
+                trustedIn,
                 tooDeepFork);
     }
 
@@ -107,6 +112,11 @@ public final class ReplicatedState {
     /** Whether there is a sign that this log has lost commits, and not every replica has been heard since. */
     public boolean inDoubt() {
         return inDoubt;
+    }
+
+    /** The last term in which the tip is known to have been no older than any that was ever served. */
+    public long trustedIn() {
+        return trustedIn;
     }
 
     public @Nullable RosterEntry entry(String replica) {
@@ -146,14 +156,14 @@ public final class ReplicatedState {
     }
 
     private Outcome adopt(Command.AdoptChain adoption) {
-        if (!adoption.provisional()) {
-            inDoubt = false;
+        inDoubt = adoption.provisional();
+        if (!inDoubt) {
             doubtEndedIn = term;
+            trustedIn = term;
         }
         if (!LostHistory.supersedes(adoption.chain(), chain)) {
-            return adoption.provisional() ? new Outcome.Ignored() : new Outcome.Applied();
+            return new Outcome.Applied();
         }
-        inDoubt = adoption.provisional();
         chain = adoption.chain().replacing(chain);
         return new Outcome.ChainReplaced();
     }
@@ -162,6 +172,7 @@ public final class ReplicatedState {
         chain = chain.apply(event);
         if (event instanceof ChainEvent.TipMoved) {
             fleetSize = roster.size() - gone.size();
+            trustedIn = chain.successors().isEmpty() ? term : trustedIn;
         }
         return new Outcome.ChainAdvanced(event);
     }

@@ -8,9 +8,10 @@ public sealed interface FromFeed {
     /**
      * The answer to {@link ToFeed.Leading}. The leader sends a copy of the chain, and then each event.
      *
-     * @param replicas how many the coordinator knew when this feed last registered a block; or 0
+     * @param replicas how many the coordinator knew when it registered the last block that this feed has seen; or 0
+     * @param chainVersion that of the last chain that this feed has seen, before any restart too; or 0
      */
-    record Subscribe(Peer feed, int replicas) implements FromFeed {}
+    record Subscribe(Peer feed, int replicas, long chainVersion) implements FromFeed {}
 
     /** Safe to repeat. It goes unanswered if the leader changes. */
     record Register(BlockInfo block) implements FromFeed {}

@@ -45,6 +45,7 @@ public sealed interface ToCoordinator {
      *
      * @param mark that of its copy of the chain
      * @param inContact whether a renewal that it sent less than a lease ago was granted
+     * @param serving whether its last grant let it serve
      * @param blank whether it has heard no chain yet, as on an empty disk
      * @param newerChain the newest that it ever heard, if that has gone further than the leader announced
      * @param held the blocks that it has and that are newer than that chain's tip; any may have become the tip since
@@ -52,6 +53,7 @@ public sealed interface ToCoordinator {
     record Memory(
             Chain.Mark mark,
             boolean inContact,
+            boolean serving,
             boolean blank,
             @Nullable Chain newerChain,
             List<Hash> held) {}

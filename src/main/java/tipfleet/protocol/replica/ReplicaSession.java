@@ -255,7 +255,13 @@ public final class ReplicaSession {
         return new ToCoordinator.Hello(
                 self,
                 readMode,
-                new ToCoordinator.Memory(chain.mark(), inContact, newestHeard.version() == 0, newer, held));
+                new ToCoordinator.Memory(
+                        chain.mark(),
+                        inContact,
+                        state == ReplicaState.SERVING,
+                        newestHeard.version() == 0,
+                        newer,
+                        held));
     }
 
     private @Nullable Refusal refusal(long now) {

@@ -102,13 +102,14 @@ class RollCallTest implements Effects {
     public void tipWasSlow(SlowTip account) {}
 
     private void elect(long doubt) {
-        coordinator.elected(TERM, doubt, 0);
+        coordinator.elected(TERM, doubt, 0, 0);
         commitProposals();
-        coordinator.fromFeed(_ -> {}, new FromFeed.Subscribe(peer("feed"), 3));
+        coordinator.fromFeed(_ -> {}, new FromFeed.Subscribe(peer("feed"), 3, 1));
     }
 
     private void hear(String replica, boolean inContact, Chain newer) {
-        ToCoordinator.Memory memory = new ToCoordinator.Memory(Chain.EMPTY.mark(), inContact, false, newer, List.of());
+        ToCoordinator.Memory memory =
+                new ToCoordinator.Memory(Chain.EMPTY.mark(), inContact, inContact, false, newer, List.of());
         ToCoordinator.Hello hello = new ToCoordinator.Hello(peer(replica), ReadMode.CONFIRM, memory);
         coordinator.fromReplica(
                 sent::add, new ToCoordinator.Renewal(replica, 1, TERM, 1, 0, 0, 0, 0, null, null, hello, false), 0);

@@ -1,0 +1,91 @@
+package tipfleet.feed;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
+import tipfleet.ledger.Hash;
+import tipfleet.net.Codec;
+import tipfleet.node.BackgroundWriter;
+import tipfleet.node.DataDirectory;
+import tipfleet.node.VersionedFile;
+
+/**
+ * What the feed has seen of the chain. Every block passes through it, so a coordinator whose disks have gone back learns
+ * that from here, even if the replicas that it hears know no better. A damaged file counts as none. Safe for any thread.
+ */
+final class MemoryFile implements AutoCloseable {
+    private static final Codec<Memory> CODEC = new Codec<>(Memory.class);
+
+    /** The same two figures as in {@link Chain}. */
+    record Memory(long version, int replicas) {
+        static Memory of(Chain chain) {
+            return new Memory(chain.version(), chain.replicas());
+        }
+    }
+
+    private final VersionedFile file;
+    private final Path earlierCount;
+    private final BackgroundWriter<Chain> writer;
+    private volatile Memory seen;
+    private volatile Chain stored = Chain.EMPTY;
+    private volatile Runnable onStored = () -> {};
+    private Memory onDisk;
+
+    MemoryFile(DataDirectory data) throws IOException {
+        file = new VersionedFile(data.resolve("memory"), "tipfleet feed memory, version 1");
+        earlierCount = data.resolve("replicas");
+        onDisk = file.read().map(CODEC::decode).orElse(new Memory(0, readCount(earlierCount)));
+        seen = onDisk;
+        writer = new BackgroundWriter<>("feed-memory", this::write);
+    }
+
+    Memory get() {
+        return seen;
+    }
+
+    /** Never blocks. */
+    void saw(Chain chain) {
+        seen = Memory.of(chain);
+        writer.offer(chain);
+    }
+
+    /**
+     * The block, if the disk remembers a chain that has it. Only then may its bytes leave the feed, so that no block is
+     * served that a power loss can make the feed forget.
+     */
+    Optional<BlockInfo> remembered(Hash block) {
+        return Optional.ofNullable(stored.known(block));
+    }
+
+    /** Runs on the writing thread, each time that another chain is remembered. */
+    void onStored(Runnable listener) {
+        onStored = listener;
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+
+    private void write(Chain chain) throws IOException {
+        Memory memory = Memory.of(chain);
+        if (!memory.equals(onDisk)) {
+            file.write(CODEC.encode(memory));
+            Files.deleteIfExists(earlierCount);
+            onDisk = memory;
+        }
+        stored = chain;
+        onStored.run();
+    }
+
+    /** Release 0.2.0 stored only the count of replicas, in decimal. */
+    private static int readCount(Path file) throws IOException {
+        String text = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+        return text.matches("\\d{1,9}\n") ? Integer.parseInt(text.strip()) : 0;
+    }
+}
