@@ -124,7 +124,7 @@ final class Alarms {
             case COPIES -> "too few replicas hold the next block for it to be durable";
             case MOST_REPLICAS -> "most replicas lack the next block";
             case STRAGGLERS -> "some replicas lack the next block";
-            case REST_OF_FORK -> "a new branch is still lower than the tip";
+            case REST_OF_FORK -> "replicas are importing a new branch, and what they hold of it is lower than the tip";
         };
     }
 }
