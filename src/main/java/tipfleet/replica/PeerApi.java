@@ -1,11 +1,15 @@
 package tipfleet.replica;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Endpoint;
 import tipfleet.chain.Peer;
 import tipfleet.chain.Settled;
 import tipfleet.ledger.Hash;
@@ -13,6 +17,7 @@ import tipfleet.net.ApiCall;
 import tipfleet.net.ApiClient;
 import tipfleet.net.ApiException;
 import tipfleet.net.ApiServer;
+import tipfleet.net.Network;
 import tipfleet.node.Units;
 import tipfleet.store.BlockStore;
 import tipfleet.store.DamagedDataException;
@@ -20,6 +25,10 @@ import tipfleet.store.DamagedDataException;
 /** The routes on a replica's internal port. */
 final class PeerApi {
     static final int PAGE_ENTRIES = 512;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PeerApi.class);
+    private static final Hash NO_BLOCK = new Hash(0, 0, 0, 0);
+    private static final Duration REHEARSAL_TIMEOUT = Duration.ofSeconds(10);
 
     private PeerApi() {}
 
@@ -39,6 +48,20 @@ final class PeerApi {
             Duration duration = call.parameter("for", Units::duration);
             stalls.stallFor(duration);
             call.respondJson(200, Map.of("stalledMillis", duration.toMillis()));
+        });
+    }
+
+    /**
+     * Asks a replica's own server what the feed asks before each block. A process's first answer loads a hundred classes
+     * at the queries' priority, which would start a backlog on a busy core. It does not wait, and any outcome will do.
+     */
+    static void rehearse(Network network, Endpoint own) {
+        Thread.startVirtualThread(() -> {
+            try (ApiClient api = network.apiClient()) {
+                api.get(api.uri(own, "/v1/stored/" + NO_BLOCK), BlockInfo.class, REHEARSAL_TIMEOUT);
+            } catch (IOException | UncheckedIOException | ApiException | InterruptedException e) {
+                LOG.debug("the internal port's rehearsal ended with {}", e.toString());
+            }
         });
     }
 

@@ -86,6 +86,9 @@ public final class Replica implements AutoCloseable {
                 loops.queries());
 
         peerApi.start();
+        if (warmUp.isWorthWaitingFor()) {
+            PeerApi.rehearse(network, peerApi.endpoint());
+        }
         importer.start();
         importing.complete(importer);
         parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
