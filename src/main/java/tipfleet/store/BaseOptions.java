@@ -28,6 +28,12 @@ final class BaseOptions {
     private static final String UNIVERSAL_COMPACTION =
             "{size_ratio=1;min_merge_width=6;max_size_amplification_percent=400;max_read_amp=20}";
 
+    /**
+     * A table that compaction deletes takes its blocks out of the cache, which would otherwise fill with them. At this
+     * value RocksDB stops looking when under 5% of a table turns out to be cached. It has no Java setter either.
+     */
+    private static final String UNCACHE_AGGRESSIVENESS = "300";
+
     /** Dirty pages are written out as they are made, or they would pile up in front of a block's fsync. */
     static final long BYTES_PER_SYNC = 1 << 20;
 
@@ -52,6 +58,7 @@ final class BaseOptions {
                 .setPinTopLevelIndexAndFilter(true);
         Properties compaction = new Properties();
         compaction.setProperty("compaction_options_universal", UNIVERSAL_COMPACTION);
+        compaction.setProperty("uncache_aggressiveness", UNCACHE_AGGRESSIVENESS);
         ColumnFamilyOptions family =
                 owner.add(Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(compaction)));
         return keys(owner.add(new Options(owner.add(new DBOptions()), family)), table)

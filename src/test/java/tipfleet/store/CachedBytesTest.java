@@ -1,6 +1,7 @@
 package tipfleet.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,6 +43,23 @@ class CachedBytesTest {
         assertThat(store.cachedBytes()).isZero();
     }
 
+    @Test
+    void theBlocksOfCompactedTablesLeaveTheCache(@TempDir Path folder) throws IOException {
+        try (BlockStore store = BlockStore.open(folder, new StoreSettings(64 << 20, 30_000, 150, 64, 4, 0), () -> {})) {
+            store.begin(tip.hash());
+            Stores.recover(store);
+            while (store.settledCount() < 200) {
+                tip = names.child(tip, 80);
+                Stores.addAndSettle(store, tip, false);
+                try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
+                    names.transactionHashes.forEach(snapshot::transaction);
+                    names.addresses.forEach(snapshot::account);
+                }
+            }
+            await().untilAsserted(() -> assertThat(store.cachedBytes()).isLessThan(2 * tableBytes(folder)));
+        }
+    }
+
     /** A native call on a closed cache would crash the JVM. */
     @Test
     void aViewThatOutlivesItsBaseReportsAnEmptyCache() throws IOException {
@@ -54,5 +72,12 @@ class CachedBytesTest {
             }
             assertThat(view.cachedBytes()).isZero();
         }
+    }
+
+    private static long tableBytes(Path data) throws IOException {
+        return StoreFolder.list(StoreFolder.in(data).base()).stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .mapToLong(file -> file.toFile().length())
+                .sum();
     }
 }
