@@ -109,6 +109,8 @@ final class Alarms {
             case OUTAGE -> "";
             case NO_WITNESS ->
                 "most coordinator nodes have restarted, and no feed with an up-to-date folder has confirmed their log, so ";
+            case TIP_BEHIND ->
+                "a newer block may have been served before the coordinator restarted, so unless the tip reaches it, ";
             case DOUBT -> "the log may be from a backup, so ";
         };
         return why

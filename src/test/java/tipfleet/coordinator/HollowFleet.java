@@ -59,6 +59,8 @@ final class HollowFleet implements AutoCloseable {
     /** When the feed last heard a node say that it leads. */
     volatile long announcedNanos;
 
+    private volatile long chainVersion;
+
     private final Network network;
     private final EventLoopGroup loops;
     private CoordinatorLinks feed;
@@ -232,12 +234,14 @@ final class HollowFleet implements AutoCloseable {
 
     private void toFeed(Outbox<FromFeed> link, ToFeed message) {
         if (message instanceof ToFeed.Leading) {
-            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0"), 0, 0));
+            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0"), 0, chainVersion));
             leaderLink = link;
             announcedNanos = System.nanoTime();
             if (head != null) {
                 link.send(new FromFeed.Register(head));
             }
+        } else if (message instanceof ToFeed.ChainChanged changed) {
+            chainVersion = changed.update().toVersion();
         }
     }
 }

@@ -337,6 +337,34 @@ class OldDisksTest {
         world.check();
     }
 
+    @Test
+    void aTipThatOnlyItsHoldersFilesShowIsNotGoneBackFrom() {
+        start(5, ReadMode.LEASE, 1);
+        List<Runnable> away = kill(0, 3);
+        world.chainWriteTime = () -> SECOND / 2;
+        BlockInfo last = world.ledger.extend();
+        world.scheduler.runFor(SECOND / 10);
+        backup = world.raft.log.size();
+        world.scheduler.runUntil(world::tipIsHead, 5 * SECOND);
+        world.scheduler.runFor(SECOND / 4);
+        List<Runnable> holders = kill(3, 5);
+        assertThat(world.promises.firstServed(last)).isLessThan(world.scheduler.now());
+        assertThat(world.disks).allMatch(disk -> !disk.newestHeard.tip().block().equals(last));
+        faults.loseFeed();
+        restoreCoordinators();
+
+        // Four of five are a witness, and only one of them has the block.
+        world.importTime = (_, _) -> 3 * SECOND;
+        away.forEach(Runnable::run);
+        holders.getFirst().run();
+        world.scheduler.runFor(2 * SECOND);
+        assertThat(world.status().leading().unheard())
+                .isEqualTo(new Unheard(1, Cause.TIP_BEHIND, List.of("replica-4"), false));
+
+        holders.getLast().run();
+        assertResumesAt(last);
+    }
+
     /** Returns the last tip. The three replicas that know nothing of it are running again. */
     private BlockInfo rollBackAfterTwoCarriedOnAlone(Runnable befallsTheFeed) {
         start(5, ReadMode.LEASE, 1);

@@ -59,6 +59,8 @@ public record FleetStatus(
             OUTAGE,
             /** Most coordinator nodes have restarted, so the feed or nearly all replicas must be heard. */
             NO_WITNESS,
+            /** A block newer than the tip may have been served before that restart, unless the absent show otherwise. */
+            TIP_BEHIND,
             /** The log may have lost commits, so the feed and all replicas must be heard. */
             DOUBT
         }

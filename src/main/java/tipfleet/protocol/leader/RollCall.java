@@ -28,34 +28,27 @@ import tipfleet.protocol.message.ToCoordinator.Memory;
  * <p>Without such a sign, waiting for all would turn each dead replica into an outage. Disks go back only across a
  * restart, which outlasts a lease, so one replica that was in contact until just now vouches for the log, and an ordinary
  * failover waits for nobody. Otherwise most of the fleet must be heard, not counting those on empty disks, or all of it.
- * And if most coordinator nodes have restarted, a <em>witness</em> must rule out that a few replicas went on alone: the
- * feed, through which every block has passed, or so many replicas that the rest are too few to have made a tip. The
- * feed shows only that the log lacks no block, so on its word alone nothing older than the log's head is served.
+ * If most coordinator nodes have restarted, it takes {@link Witnesses} too.
  *
  * <p>No wait has a time limit. Only an operator can go on without a replica, by draining it, or without the feed,
  * by starting an empty one.
  */
 final class RollCall {
-    /** The feed stores in the background. One that is more events than this behind the last block has an old disk. */
-    private static final int FEED_LAG = 8;
-
     private final long term;
     private final Policy policy;
     private final Replay log;
     private final Effects effects;
     private final Attendance attendance;
+    private final Witnesses witnesses;
     private final int fleet;
     private final int most;
-    private final long inheritedHead;
 
     /** For each replica that has been heard, its {@link Memory#held}. */
     private final Map<String, List<Hash>> heldBy = new HashMap<>();
 
     private boolean feedHeard;
     private int countedByFeed;
-    private boolean feedWitnessed;
     private boolean vouchedFor;
-    private boolean needsWitness;
     private int adoptionsInFlight;
     private Chain lastProposed = Chain.EMPTY;
 
@@ -69,8 +62,7 @@ final class RollCall {
         fleet = log.state().fleetSize();
         int holdersOfAnyTip = Math.max(Math.ceilDiv(fleet, 2), policy.minCopies());
         most = fleet - holdersOfAnyTip + 1;
-        inheritedHead = log.chain().headOrder();
-        needsWitness = restart > log.state().trustedIn();
+        witnesses = new Witnesses(restart, policy, log);
         reviewWitnesses();
     }
 
@@ -80,8 +72,9 @@ final class RollCall {
             adopt(newer, true);
         }
         vouchedFor |= memory.inContact();
-        // The last leader let it serve, and so had heard its witness.
-        needsWitness &= !(memory.inContact() && memory.serving());
+        if (memory.inContact() && memory.serving()) {
+            witnesses.excuse();
+        }
         heldBy.put(replica, memory.held());
         attendance.heard(replica, memory.blank() && log.chain().version() > 0);
         reviewWitnesses();
@@ -94,7 +87,7 @@ final class RollCall {
         if (feed.chainVersion() > chain.version() && !vouchedFor && !isInDoubt()) {
             adopt(chain, true);
         }
-        feedWitnessed |= feed.chainVersion() >= chain.headOrder() - (feed.chainVersion() == 0 ? 0 : FEED_LAG);
+        witnesses.feedHasSeen(feed.chainVersion());
     }
 
     /** Draining gives up on a replica. */
@@ -109,7 +102,7 @@ final class RollCall {
             Set<Hash> held = new HashSet<>();
             heldBy.values().forEach(held::addAll);
             vouchedFor = true;
-            needsWitness = false;
+            witnesses.excuse();
             adopt(LostHistory.presumeServed(log.chain(), held, policy.forkWindow()), false);
         }
     }
@@ -123,7 +116,7 @@ final class RollCall {
      * feed that was shown it would witness it to the next leader.
      */
     boolean admitsFeed() {
-        return !lacksWitness() && !isInDoubt();
+        return !witnesses.areLacking() && !isInDoubt();
     }
 
     /** Whether the log's tip may be granted and moved. */
@@ -131,28 +124,31 @@ final class RollCall {
         return admitsFeed() && missingOfMost() == 0;
     }
 
-    /** No tip of a lower order may be served, as a later one may have been. */
+    /** See {@link Witnesses#oldestServable}. */
     long oldestServable() {
-        return needsWitness ? inheritedHead : 0;
+        return witnesses.oldestServable();
     }
 
     Unheard unheard() {
         if (log.state().inDoubt()) {
             return new Unheard(missingOfAll(), Cause.DOUBT, attendance.names(Standing::mayKnowBetter), !feedHeard);
-        } else if (lacksWitness() && missingOfMost() == 0) {
-            return new Unheard(missingAsWitness(), Cause.NO_WITNESS, attendance.names(Standing::mayKnowBetter), false);
+        } else if (missingOfMost() > 0) {
+            return new Unheard(missingOfMost(), Cause.OUTAGE, attendance.names(Standing.AWAITED::equals), false);
+        } else if (witnesses.areLacking()) {
+            int count = witnesses.missing(missingOfAll(), blank());
+            return new Unheard(count, Cause.NO_WITNESS, attendance.names(Standing::mayKnowBetter), false);
+        } else if (log.tipOrder() < oldestServable()) {
+            return new Unheard(missingOfAll(), Cause.TIP_BEHIND, attendance.names(Standing::mayKnowBetter), false);
         }
-        List<String> names = missingOfMost() == 0 ? List.of() : attendance.names(Standing.AWAITED::equals);
-        return new Unheard(missingOfMost(), Cause.OUTAGE, names, false);
+        return new Unheard(0, Cause.OUTAGE, List.of(), false);
     }
 
-    /** Once met, the need stays met: undoing a drain must not stop a fleet that serves. */
     private void reviewWitnesses() {
-        needsWitness = needsWitness && missingAsWitness() > 0;
+        witnesses.replicasHaveSpoken(missingOfAll(), blank(), heldBy.values());
     }
 
-    private boolean lacksWitness() {
-        return needsWitness && !feedWitnessed;
+    private int blank() {
+        return attendance.count(Standing.BLANK::equals);
     }
 
     private boolean isInDoubt() {
@@ -164,16 +160,11 @@ final class RollCall {
         return attendance.count(Standing::mayKnowBetter) + Math.max(0, counted - attendance.size());
     }
 
-    private int missingAsWitness() {
-        int spared = Math.max(0, policy.minCopies() - 1 - attendance.count(Standing.BLANK::equals));
-        return Math.max(0, missingOfAll() - spared);
-    }
-
     private int missingOfMost() {
         if (vouchedFor) {
             return 0;
         }
-        int needed = Math.min(fleet, most + attendance.count(Standing.BLANK::equals));
+        int needed = Math.min(fleet, most + blank());
         return Math.clamp(
                 needed - attendance.count(Standing::isAccountedFor), 0, attendance.count(Standing.AWAITED::equals));
     }
