@@ -54,3 +54,9 @@ trial now allows 5 s where the slow replica was benched, and 3 s otherwise. The 
 After other changes had shifted the random draws, one seed of 20,000 reached 3.1 s another way. The leader failed as its
 patience ended. Its successor readmitted the stuck replica, which seemed to keep up while nobody else had reported, and spent
 another grace on it. A new leader now readmits nobody for one renewal interval, and 40,000 seeds pass.
+
+## Two stragglers
+
+One seed of 40,000 later reached 3.16 s: a stuck replica used up 1.6 s, the ledger forked, and a slow one used 1.55 s of a new grace. P4 gives each its own clock, so
+we left it failing for a while and blamed the trial. But the leader already accounts for each standstill, and now gives a second straggler only what is left of 2.5 s, and
+at least 0.4 s. With the trial unchanged, the longest of 40,000 seeds is 2.69 s, even among those that it allows 5 s.

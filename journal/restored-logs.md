@@ -53,3 +53,5 @@ with the ledger unreachable. So the promises state it, and the simulation's chec
 | Five planted bugs, 1,000 restores each | Caught in 24 (a copy is trusted), 11 and 7 (the chain's and the feed's count are ignored), 169 (no presumption) and 362 (reporting before storing) |
 | A rolling upgrade from 0.1.0, back, and again, with three coordinators and a retired replica | 15,974 answers, none older than one before, and at most 70 ms between two. With one coordinator, 2.8 s |
 | `tipfleet chaos --power-loss --seed 7 --duration 4m` | No violation, and no power loss made a log look copied |
+
+Rolled-back volumes leave no such trace, and took [another design](rolled-back-volumes.md).
