@@ -105,3 +105,22 @@ The [final check](final-check.md#memory-threads-and-descriptors) saw replicas gr
 must reach the same ceiling sooner and stop there. One run of `3a39e88` for 31 minutes, with two replicas, 3 MB blocks each second, 3,000 requests/s and no faults:
 anonymous memory rose from 260 MiB by about 35 a minute, stopped in the tenth minute, and then stayed between 563 and 598 MiB, with 37 or 38 threads. The rise is a little over the cache's
 256 MiB. So that fits a cache and not a leak for each block or query. A leak for each fault is not ruled out, and the author ran this, not the checker.
+
+## The cache kept the blocks of deleted tables
+
+Replicas now export the cache's size, and it showed more cached bytes than the base had on disk. RocksDB leaves a deleted table's blocks
+in the cache until they are evicted, unless `uncache_aggressiveness` is set. It is marked experimental, and its comment expects a default of about 300.
+
+The store alone, with 400 blocks of 1 MB, batches of 8 MiB and uniform reads after each block. One run each:
+
+| MiB in the cache after block | 100 | 200 | 300 | 400 |
+| --- | --- | --- | --- | --- |
+| 1,000 accounts read a block, at 0 | 42 | 111 | 183 | 245 |
+| The same at 300 (**chosen**, `e17840a`) | 19 | 39 | 68 | 53 |
+| 100 accounts read a block, at 0 | 16 | 44 | 72 | 104 |
+| The same at 300 | 5 | 12 | 25 | 13 |
+
+The tables ended at 106 to 121 MiB. In a real fleet with 200 KB blocks every 100 ms, the gauge fell twice in two minutes, and no answer was wrong.
+
+The bound is still 256 MiB. We did not measure the process's memory, or full-size blocks. With those we expect no gain: RocksDB gives up on a
+table of which under 5% is cached, and at the first part of its index that is not.

@@ -132,6 +132,61 @@ leave the warm path as it was. They were at nice 5 here, and are now at 7, which
 The store then began to preload its newest files at a start. With both, two runs gave 2.0 and 2.5 times PostgreSQL's cold balances, and 4.2 and 4.1
 times its cold history pages. The history was about the size of the preload, so most of that gain is the store's.
 
+## Why the search's fourth step failed
+
+The fourth step of `./tipfleet bench --duration 30s --warm-up 15s` had failed in 11 runs of 12, even at 12,500 requests/s
+([baseline.md](baseline.md)). We lined up each second's p99 with the blocks, each thread's scheduler counters and the replica's
+`-Xlog:deoptimization=debug,class+load`. The ledger is seeded, so each step meets much the same events in every run.
+
+| Step | Meets |
+| --- | --- |
+| 2, at 20,000/s | A fork of two blocks, or the end of the first merge. The first read from the base and the first backlog each throw compiled query code away |
+| 3 | A fork of seven blocks at once |
+| 4 | The 89th block, with which the feed begins to ask replicas whether a hash is old: the coordinator remembers only 64 settled blocks |
+
+That question was the first request on the replica's internal port. It loaded 102 classes and was compiled, at the queries' priority, just as
+its block arrived. In a fleet with a longer history it comes with the first block after each restart.
+
+| Guess | |
+| --- | --- |
+| The first merge falls in the fourth step | Wrong. It ended in the first or second. |
+| The replica needs the trap-limit flags | With them, 0 searches of 12 passed 20,000/s, against 2 of 12. Not kept. |
+| The benchmark's client needs them | Not the cause: with them, and before the fix, the step failed in 3 searches of 3. The result was higher in three pairs of six and lower in one, which shows nothing. Not kept. |
+| Ask through a server of the warm-up's own | Its low priority could pass to the virtual threads' carriers, which the relay shares. Not built. |
+| **The replica asks its own port once, at its start** (`0cfe98b`) | The classes are loaded before it serves. |
+
+To get more samples, we ran four searches at once on a quiet machine, on eight cores each, with `--replicas 2 --rate 5000 --search-steps 5`. They
+disturb each other, so compare them only among themselves. The first pair of columns includes the searches with the flags, equally on both sides.
+
+| 12 searches each | `988e340` | With the fix | 0.2.0 | `b084097` |
+| --- | --- | --- | --- | --- |
+| Passed 20,000/s | 1 | 1 | 0 | 0 |
+| Passed the third step at 15,000/s | 7 of 11 | 6 of 11 | 1 of 12 | 7 of 12 |
+| Passed the fourth at 12,500/s | 0 of 5 | 5 of 5 | 4 of 11 | 4 of 5 |
+| Passed the fourth at 17,500/s | 0 of 6 | 3 of 6 | 0 of 1 | 1 of 7 |
+| Result in thousands/s: median, range | 15.0; 11.2 to 20.0 | 15.0; 13.7 to 20.0 | 11.2; 11.2 to 15.0 | 15.0; 11.2 to 18.7 |
+
+Then the benchmark itself, alone on that machine. No answer was wrong.
+
+| In order | 0.2.0 | `b084097` | 0.2.0 | `b084097` | 0.2.0 | `b084097` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Requests/s on one core | 15,600 | 16,200 | 16,200 | **11,800** | 20,000 | **14,300** |
+| One core at 20,000/s: p99, ms | 252 | 208 | 247 | 373 | 5.5 | 155 |
+| The fourth step: thousands/s; p99, ms | 17.5; 138 | 17.5; 113 | 17.5; 46 | 12.5; 281 | 30; 1,360 | 12.5; 4.0 |
+| Five replicas: wait, p99 in the worst 10 s, ms | 1.70 | 1.78 | 1.68 | 1.65 | 1.83 | 1.82 |
+| Five replicas: tip lag, p50 and p99, ms | 251, 283 | 321, 595 | 297, 614 | 166, 179 | 167, 178 | 169, 195 |
+| Five replicas: fork lag, p50 and longest, ms | 778; 2,354 | 250; 574 | 561; 2,053 | 157; 171 | 564; 1,883 | 161; 182 |
+
+The two comparisons with 0.2.0 point opposite ways, so **no change in the rate is shown**, and the target is still missed. The fix removes one
+stall, and the fourth step still fails often. In the one trace that we took after it, the same question still threw away `Queries.answer` and
+`Layers.account`, at a type check and a lost compare-and-set that had never been seen. We did not trace the 281 ms at 12,500/s.
+
+At 20,000/s queries take about 70% of the core, and a block with the compiler leaves them little more. So any slow moment starts a backlog. We
+expect that only a cheaper request would move that.
+
+The fix loads about 700 more classes at the start, mostly the JDK's HTTP client. On one core with small blocks, nine starts each, `b084097` was ready after
+7.3 s (7.2 to 8.4), and 0.2.0 after 7.1 s (6.6 to 8.0).
+
 ## The whole comparison, again
 
 `91cefb5` against the run that the docs had before, on the shared machine, one run each. Balances went from 0.70 to 0.82 of nginx and from 2.6 to 2.9 times
