@@ -149,9 +149,9 @@ its block arrived. In a fleet with a longer history it comes with the first bloc
 
 | Guess | |
 | --- | --- |
-| The first merge falls in the fourth step | Wrong. It ended in the first or second. |
+| The first merge falls in the fourth step | Wrong: it ended in the first or second. A later one ran in the fourth, mostly after the stall. |
 | The replica needs the trap-limit flags | With them, 0 searches of 12 passed 20,000/s, against 2 of 12. Not kept. |
-| The benchmark's client needs them | Not the cause: with them, and before the fix, the step failed in 3 searches of 3. The result was higher in three pairs of six and lower in one, which shows nothing. Not kept. |
+| The benchmark's client needs them | Not the cause: with them, and before the fix, the step failed in both searches that tried 17,500/s. The result was higher in three pairs of six and lower in one, which shows nothing. Not kept. |
 | Ask through a server of the warm-up's own | Its low priority could pass to the virtual threads' carriers, which the relay shares. Not built. |
 | **The replica asks its own port once, at its start** (`0cfe98b`) | The classes are loaded before it serves. |
 
@@ -161,7 +161,7 @@ disturb each other, so compare them only among themselves. The first pair of col
 | 12 searches each | `988e340` | With the fix | 0.2.0 | `b084097` |
 | --- | --- | --- | --- | --- |
 | Passed 20,000/s | 1 | 1 | 0 | 0 |
-| Passed the third step at 15,000/s | 7 of 11 | 6 of 11 | 1 of 12 | 7 of 12 |
+| Passed the third step at 15,000/s | 6 of 11 | 6 of 11 | 1 of 12 | 7 of 12 |
 | Passed the fourth at 12,500/s | 0 of 5 | 5 of 5 | 4 of 11 | 4 of 5 |
 | Passed the fourth at 17,500/s | 0 of 6 | 3 of 6 | 0 of 1 | 1 of 7 |
 | Result in thousands/s: median, range | 15.0; 11.2 to 20.0 | 15.0; 13.7 to 20.0 | 11.2; 11.2 to 15.0 | 15.0; 11.2 to 18.7 |
