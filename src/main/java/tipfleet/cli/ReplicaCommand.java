@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tipfleet.net.Network;
+import tipfleet.node.HeapKeeper;
 import tipfleet.node.Lifecycle;
 import tipfleet.node.Resources;
 import tipfleet.replica.Priorities;
@@ -30,6 +31,7 @@ final class ReplicaCommand implements Callable<Integer> {
         int queryThreads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_QUERY_THREADS);
         Lifecycle.run(() -> {
             Resources open = new Resources();
+            open.add(HeapKeeper.start());
             ReplicaLoops loops = open.add(ReplicaLoops.create(1, 1, queryThreads));
             open.add(Replica.start(settings, network, loops, open.add(replica.startWarmUp())));
             return open;
