@@ -124,3 +124,18 @@ The tables ended at 106 to 121 MiB. In a real fleet with 200 KB blocks every 100
 
 The bound is still 256 MiB. We did not measure the process's memory, or full-size blocks. With those we expect no gain: RocksDB gives up on a
 table of which under 5% is cached, and at the first part of its index that is not.
+
+## The heap again
+
+With the cache explained, a longer soak found a second rise behind it, from minute 35 or 70, of 1 to 4 MiB a minute. A forced collection left 22 MB of 91, and the rest
+was closed file channels: entries of the cache of 2,048 open block files live long enough to be promoted. It is the indexes' story again, and no earlier run had read
+that many files for long.
+
+| Option | |
+| --- | --- |
+| State a ceiling of 1.4 GiB | It takes that from the page cache, and ends in one long pause. |
+| Open block files through raw descriptors | No garbage, but hand-written plumbing, and the next thing that is promoted would bring the rise back. Not built. |
+| A smaller heap | Large pages and 10,000 connections need the room at times. Not built. |
+| **Collect when the heap has grown, at most every 30 s** | The collector leaves two fifths of the old generation free, so these pauses are rare, and each has little to do. |
+
+`HeapKeeperTest` promotes 480 MB of garbage under the replica's options. The heap passes 400 MiB without this, and stays under 220 with it.

@@ -47,3 +47,22 @@ most of which come back. The tip waits until the branch is as high, or has been 
 passed. The 2.5 s count from the fork's registration, on every coordinator node. Counted from when the block is held,
 they would add to a straggler's grace and an election, and pass P4's deadline. The 0.75 s is a guess at one large
 block's encoding, and was not tuned. The fork was still too late a start: see [judging-p4.md](judging-p4.md).
+
+## The wait for blocks that may not come is gone
+
+The independent check of 0.2.0 saw the tip catch up 5.5 s after a fault, because it was waiting for a lower branch. A plan that aimed forks at the seconds after
+each fault then broke that deadline 12 times in 24. Our first fix kept the wait, but suspended it for 5 s after a replica is found gone. The checker pointed out that the leader
+never notices a short pause, and that P4 lists three reasons to wait, of which "more may be published" is none.
+
+So the tip now passes over a low block only while later ones are registered and being imported. We built that, and no wait at all, and ran both against 0.2.0:
+three replicas on one machine, a fork at one block in four, 80 s, seeds 11, 12 and 13, one run each.
+
+| 25 MB blocks | Times that the tip went down | Seconds below the highest tip | Longest lag of a fork's block, ms |
+| --- | --- | --- | --- |
+| Wait for 0.75 s of quiet (0.2.0, `ec10a21`) | 4, 0, 3 | 5.7, 0, 1.9 | 2,540; 1,569; 2,536 |
+| **Wait only for registered blocks** | 6, 4, 8 | 12.2, 3.3, 9.6 | 309; 167; 355 |
+| Never wait (one condition set to false; not committed) | 6, 4, 8 | 13.5, 3.5, 9.2 | 309; 253; 283 |
+
+With 100 KB blocks and seed 11, the tip went down 3, 4 and 6 times. This is a real loss: payments are missing for three times as long, in exchange for a promise kept and a lag that is a
+seventh. And on one machine with large blocks, what is left of the wait does nothing, since the publisher is slower than the import. It stays for small blocks and for
+fleets that import slowly, where only the simulation has shown it to work. To have both, a publisher would have to be able to post a branch as a whole.
