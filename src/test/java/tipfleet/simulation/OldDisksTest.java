@@ -25,6 +25,7 @@ class OldDisksTest {
     private Faults faults;
     private int backup;
     private Chain early;
+    private Chain recent;
 
     /** Some replicas run on, some restart, and fewer than half go back with the coordinator and are the first up. */
     @ParameterizedTest
@@ -282,12 +283,13 @@ class OldDisksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"down", "wiped", "older than the log"})
+    @ValueSource(strings = {"down", "wiped", "older than the log", "one block older"})
     void aFeedThatCannotTellLeavesTheFleetWaitingThroughEveryElection(String feed) {
         BlockInfo last = rollBackAfterTwoCarriedOnAlone(() -> {
             switch (feed) {
                 case "down" -> world.scheduler.after(40 * SECOND, faults.loseFeed());
                 case "wiped" -> world.ledger.loseFolder();
+                case "one block older" -> world.ledger.rollBackTo(recent);
                 default -> world.ledger.rollBackTo(early);
             }
         });
@@ -369,7 +371,9 @@ class OldDisksTest {
     private BlockInfo rollBackAfterTwoCarriedOnAlone(Runnable befallsTheFeed) {
         start(5, ReadMode.LEASE, 1);
         early = world.raft.chain();
-        world.publish(6);
+        world.publish(5);
+        recent = world.raft.chain();
+        world.publish(1);
         backup = world.raft.log.size();
         List<Runnable> away = kill(0, 3);
         BlockInfo last = world.publish(3).getLast();

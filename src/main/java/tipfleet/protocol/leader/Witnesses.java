@@ -48,8 +48,10 @@ final class Witnesses {
         oldestServable = 0;
     }
 
+    /** A feed that does not remember the tip's block has an old disk, since it stored that before the bytes left it. */
     void feedHasSeen(long chainVersion) {
-        lacking &= chainVersion < log.chain().headOrder() - (chainVersion == 0 ? 0 : FEED_LAG);
+        long lag = chainVersion == 0 ? 0 : FEED_LAG;
+        lacking &= chainVersion < Math.max(log.tipOrder(), log.chain().headOrder() - lag);
     }
 
     /** How many more replicas must speak for them to be a witness. One on an empty disk could have held any block. */
