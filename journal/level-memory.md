@@ -139,3 +139,6 @@ that many files for long.
 | **Collect when the heap has grown, at most every 30 s** | The collector leaves two fifths of the old generation free, so these pauses are rare, and each has little to do. |
 
 `HeapKeeperTest` promotes 480 MB of garbage under the replica's options. The heap passes 400 MiB without this, and stays under 220 with it.
+
+The pauses were longer than we guessed: 99 to 148 ms, every 90 s, at 20,000 requests/s over a long history. One is over 1% of a 10 s window, so it sets that window's p99
+for a client with no gateway. Removing the garbage would be better than collecting it.

@@ -37,6 +37,9 @@ normal whenever the coordinator stops first, and the feed would be no witness ju
 Our own test of the first found two more. With 30 blocks pending, the tip got to the head in fewer epochs than the lost history had, so an epoch named two blocks;
 it now takes one for each. And after an election, replicas that were only catching up counted as in contact, and vouched for the log. Only one that was serving does now.
 
+The feed may lag the log by a write, so we first allowed it 8 events. The checker rolled the feed back by one block more than the coordinator and got 11,722 older
+answers. Once bytes waited for that write, the allowance had become needless for any block that was served: a feed that does not remember the log's tip is now no witness.
+
 ## The price
 
 - After most coordinator nodes restart, the fleet refuses if the feed is down or wiped and two replicas are dead. 0.2.0 served. Two tests had required that,
