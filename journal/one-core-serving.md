@@ -187,12 +187,12 @@ expect that only a cheaper request would move that.
 The fix loads about 700 more classes at the start, mostly the JDK's HTTP client. On one core with small blocks, nine starts each, `b084097` was ready after
 7.3 s (7.2 to 8.4), and 0.2.0 after 7.1 s (6.6 to 8.0).
 
+Three more runs a side gave 15,000, 14,300 and 14,300 requests/s for `9d03457`, against 16,200, 16,200 and 15,000 for 0.2.0. So we suspected the rehearsal of the internal
+port, and took it out: 16,800, 16,800 and 11,800 without it, against 15,600, 18,700 and 15,600 with it. The same commit moves by more than these differences, so it stayed.
+
 ## The whole comparison, again
 
 `91cefb5` against the run that the docs had before, on the shared machine, one run each. Balances went from 0.70 to 0.82 of nginx and from 2.6 to 2.9 times
 PostgreSQL, and history pages from 3.6 to 4.2 times. Three figures fell: `/v1/tip` from 0.96 to 0.85 of nginx, the rate with the tip check from 1.04 to 0.92 of
 that without, and cold balances from 2.5 to 2.1 times PostgreSQL. The first two are inside the spread of the rounds. Cold rates fell to between a third and a half,
 for PostgreSQL and the replica alike. We read no change into any of it.
-
-Three more runs a side gave 15,000, 14,300 and 14,300 requests/s for `9d03457`, against 16,200, 16,200 and 15,000 for 0.2.0. So we suspected the rehearsal of the internal
-port, and took it out: 16,800, 16,800 and 11,800 without it, against 15,600, 18,700 and 15,600 with it. The same commit moves by more than these differences, so it stayed.
