@@ -9,7 +9,7 @@ and held the record against each promise. The last code checked is `a5b495f`. Th
 | `9d03457` | A replica collects its heap when it has grown |
 | `a5b495f` | A feed that does not remember the tip's block is no witness: one expression |
 
-**On `a5b495f`, none of 4.1 million answers was wrong, older than an earlier one, or given by a cut-off replica. That leaves out three rollbacks that are known to fail.**
+**On `a5b495f`, none of 6.0 million answers was wrong, older than an earlier one, or given by a cut-off replica. That leaves out three rollbacks that are known to fail.**
 
 | Finding | State |
 | --- | --- |
@@ -71,15 +71,20 @@ On `a5b495f`:
 
 | Run | Mode, seed | Answers | P4: faults, worst by each rule | P3: last answered request, after the cut | Slowest refusal: replica, gateway | Alarms |
 | --- | --- | --- | --- | --- | --- | --- |
+| 13 machines | lease, 4410937 | 524,653 | 8, 1.78, 4.23 s | 1.15 s | 0.71, 1.01 s | 0 |
+| 13 machines | confirm, 7730418 | 465,777 | 8, 1.51, 4.06 s |  | 0.74, 1.23 s | 0 |
 | Lower forks | lease, 5550123 | 715,174 | 24, 1.80, 4.13 s | 1.17 s | 0.78, 0.64 s | 0 |
+| Lower forks | confirm, 8120377 | 633,353 | 24, 1.29, 4.01 s |  | 1.20, 1.69 s | 0 |
 | Storm | lease, 771203 | 552,380 |  | 1.18 s | 0.77, 1.02 s | 0 |
 | Storm | confirm, 2904417 | 428,305 |  |  | 0.72, 1.61 s | 0 |
 | 22 rollbacks of volumes | both | 849,515 |  |  | 1.65, 1.82 s | 1 |
-| 10 restores from copies | both | 298,899 |  |  | 1.53, 1.49 s | 0 |
+| 14 restores from copies | both | 537,902 |  |  | 1.53, 1.88 s | 2 |
 | 18 outages and restarts without the feed or replicas | lease | 662,546 |  | 1.15 s | 0.86, 1.85 s | 0 |
 | From 0.2.0 node by node, back, and all at once | lease, 90417 | 641,733 | 3, 1.93, 4.17 s |  | 0.85, 1.02 s | 0 |
 
-The rollbacks' alarms are last tips under a later epoch. On the two commits before, with no alarm:
+The rollbacks' alarm is a last tip under a later epoch. The restores' two are one run of the grown fleet, which never reached its restore. Its script kills the only two replicas and then starts three empty ones, which works only while the feed still has every file, for 20 s. This start was slower, so the tip waited for copies, as P4 allows. It was not repeated.
+
+On the two commits before, with no alarm:
 
 | Run | Mode, seed | Answers | P4: faults, worst by each rule | P3: last answered request, after the cut | Slowest refusal: replica, gateway | Alarms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -98,7 +103,7 @@ The other plans ran on both too, with no further finding, as did `up` on the fol
   that knew best started 34 s late. Datagrams between the hosts showed when each fault began.
 - **A storm** drops 5% and 25% of all packets. Then every node fails on a schedule of its own, and coordinator nodes come back from any earlier backup.
 
-All runs on other machines took 50 core-hours.
+All runs on other machines took 55 core-hours.
 
 ## Lower forks after a fault
 
@@ -109,7 +114,7 @@ siblings or stops. The 24 faults include a replica that renews but can fetch not
 | --- | --- | --- |
 | 0.2.0, lease | 12 of 24 | 6.10 s |
 | `b084097` and `9d03457`, both modes | 0 of 96 | 4.13 s |
-| `a5b495f`, lease | 0 of 24 | 4.13 s |
+| `a5b495f`, both modes | 0 of 48 | 4.13 s |
 
 The soak that raised the alarm in 0.2.0 was repeated on each commit, with its plan, seed and rule.
 
