@@ -9,7 +9,7 @@ and held the record against each promise. The last code checked is `a5b495f`. Th
 | `9d03457` | A replica collects its heap when it has grown |
 | `a5b495f` | A feed that does not remember the tip's block is no witness: one expression |
 
-**On `a5b495f`, none of 6.0 million answers was wrong, older than an earlier one, or given by a cut-off replica. That leaves out three rollbacks that are known to fail.**
+**On `a5b495f`, none of 12.5 million answers was wrong, older than an earlier one, or given by a cut-off replica. That leaves out three rollbacks that are known to fail.**
 
 | Finding | State |
 | --- | --- |
@@ -71,6 +71,8 @@ On `a5b495f`:
 
 | Run | Mode, seed | Answers | P4: faults, worst by each rule | P3: last answered request, after the cut | Slowest refusal: replica, gateway | Alarms |
 | --- | --- | --- | --- | --- | --- | --- |
+| Soak, 30 min, 153 episodes | lease, 4471920 | 3,364,389 | 79, 2.25, 4.42 s | 1.16 s | 1.62, 1.37 s | 0 |
+| Soak, 30 min, 135 episodes | confirm, 6018847 | 2,517,009 | 70, 1.45, 4.29 s |  | 1.28, 1.60 s | 0 |
 | 13 machines | lease, 4410937 | 524,653 | 8, 1.78, 4.23 s | 1.15 s | 0.71, 1.01 s | 0 |
 | 13 machines | confirm, 7730418 | 465,777 | 8, 1.51, 4.06 s |  | 0.74, 1.23 s | 0 |
 | Lower forks | lease, 5550123 | 715,174 | 24, 1.80, 4.13 s | 1.17 s | 0.78, 0.64 s | 0 |
@@ -78,9 +80,10 @@ On `a5b495f`:
 | Storm | lease, 771203 | 552,380 |  | 1.18 s | 0.77, 1.02 s | 0 |
 | Storm | confirm, 2904417 | 428,305 |  |  | 0.72, 1.61 s | 0 |
 | 22 rollbacks of volumes | both | 849,515 |  |  | 1.65, 1.82 s | 1 |
-| 14 restores from copies | both | 537,902 |  |  | 1.53, 1.88 s | 2 |
+| 21 restores from copies | both | 709,567 |  | 1.12 s | 1.53, 1.88 s | 2 |
 | 18 outages and restarts without the feed or replicas | lease | 662,546 |  | 1.15 s | 0.86, 1.85 s | 0 |
 | From 0.2.0 node by node, back, and all at once | lease, 90417 | 641,733 | 3, 1.93, 4.17 s |  | 0.85, 1.02 s | 0 |
+| The same from 0.1.0 | confirm, 90418 | 407,755 | 3, 1.72, 4.07 s |  | 0.83, 1.05 s | 0 |
 
 The rollbacks' alarm is a last tip under a later epoch. The restores' two are one run of the grown fleet, which never reached its restore. Its script kills the only two replicas and then starts three empty ones, which works only while the feed still has every file, for 20 s. This start was slower, so the tip waited for copies, as P4 allows. It was not repeated.
 
@@ -93,7 +96,7 @@ On the two commits before, with no alarm:
 | `b084097`: soak, 31 min | lease, 4471920 | 3,800,080 | 93, 2.00, 4.15 s | 1.16 s | 1.19, 1.60 s | 0 |
 | `b084097`: heavy soak, 47 min | confirm, 6018847 | 5,131,388 | 136, 1.45, 4.11 s |  | 0.79, 1.44 s | 0 |
 
-The other plans ran on both too, with no further finding, as did `up` on the folder of a killed 0.1.0. That, the fleet of two and the three rollbacks that nobody can see were not repeated on `a5b495f`. Its soaks had not ended when this was written.
+The other plans ran on both too, with no further finding, as did `up` on the folder of a killed 0.1.0. That, the fleet of two and the three rollbacks that nobody can see were not repeated on `a5b495f`.
 
 - **A soak** kills, pauses and cuts off replicas, one way too, often with the leader. It takes the quorum away, cuts off gateways, and gives
   nodes wiped and old disks. One replica, one coordinator node and one gateway never restart, nor does the feed under leases. The rest lose power together about every three minutes.
@@ -178,17 +181,20 @@ With 8,000 to 23,000 requests/s, 8% of them spread over all blocks, the old gene
 
 Below, each cell is the highest sample in an eighth of a soak, and memory includes shared pages.
 
-| `9d03457` | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| `a5b495f` | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Replica: memory, lease | 316 | 335 | 336 | 337 | 347 | 346 | 348 | 364 |
+| Replica: memory, lease | 315 | 328 | 331 | 339 | 345 | 349 | 351 | 352 |
+| Replica: memory, confirm | 314 | 322 | 336 | 329 | 329 | 344 | 336 | 352 |
 | Replica: memory, heavy, on `9d03457` | 357 | 392 | 457 | 454 | 532 | 587 | 626 | 638 |
-| Replica: threads, lease | 55 | 57 | 62 | 65 | 65 | 69 | 70 | 70 |
-| Replica: descriptors, lease | 675 | 1,406 | 2,143 | 2,226 | 2,200 | 2,226 | 2,226 | 2,230 |
-| Gateway: memory, lease | 616 | 618 | 626 | 627 | 627 | 627 | 627 | 628 |
-| Coordinator: memory, lease | 355 | 378 | 379 | 389 | 389 | 390 | 390 | 384 |
-| Feed: memory, lease | 566 | 584 | 580 | 588 | 583 | 587 | 587 | 587 |
+| Replica: threads, lease | 56 | 66 | 66 | 66 | 66 | 72 | 72 | 73 |
+| Replica: threads, confirm | 61 | 61 | 61 | 61 | 64 | 67 | 68 | 67 |
+| Replica: descriptors, lease | 702 | 1,286 | 2,008 | 2,239 | 2,211 | 2,227 | 2,240 | 2,202 |
+| Gateway: memory, lease | 630 | 631 | 634 | 635 | 635 | 635 | 635 | 635 |
+| Coordinator: memory, lease | 473 | 475 | 483 | 484 | 484 | 460 | 416 | 412 |
+| Coordinator: memory, confirm | 632 | 651 | 661 | 662 | 664 | 664 | 666 | 667 |
+| Feed: memory, lease | 557 | 586 | 582 | 588 | 586 | 590 | 590 | 592 |
 
-Under leases the gateway had 30 to 31 threads, the coordinator 48 to 49 and the feed 43 to 46. They had 164 to 222, 85 to 86 and 99 to 107 descriptors.
+Under leases the gateway had 30 to 31 threads, the coordinator 48 to 49 and the feed 43 to 46. They had 175 to 236, 85 to 86 and 97 to 109 descriptors.
 
 The heavy soak's cache was full from minute 35, and memory outside the heap stayed between 408 and 414 MiB from minute 38 to the end, at 42. That is too short to call level. A replica's
 descriptors rise until its cache of block files is full. Its threads stayed at 69 or 70 for the last 90 minutes of the longest soak. A wiped replica took 206 s to rebuild 26,000 blocks.
