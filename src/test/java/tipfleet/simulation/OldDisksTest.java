@@ -152,10 +152,7 @@ class OldDisksTest {
 
         lastHolders.getFirst().run();
         faults.drain(world.replicas.get(4));
-        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 10 * SECOND))
-                .isTrue();
-        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
-        world.check();
+        assertFirstReplicaServes(last, 10 * SECOND);
     }
 
     @Test
@@ -182,10 +179,7 @@ class OldDisksTest {
         assertWaitsFor(1);
 
         faults.drain(world.replicas.get(4));
-        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 5 * SECOND))
-                .isTrue();
-        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
-        world.check();
+        assertFirstReplicaServes(last, 5 * SECOND);
     }
 
     @Test
@@ -333,10 +327,7 @@ class OldDisksTest {
             world.raft.elect();
         }
 
-        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, 30 * SECOND))
-                .isTrue();
-        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
-        world.check();
+        assertFirstReplicaServes(last, 30 * SECOND);
     }
 
     @Test
@@ -446,6 +437,13 @@ class OldDisksTest {
         assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
         assertThat(world.status().leading().unheard())
                 .isEqualTo(new Unheard(count, Cause.DOUBT, List.of(names), false));
+    }
+
+    private void assertFirstReplicaServes(BlockInfo last, long withinNanos) {
+        assertThat(world.scheduler.runUntil(world.replicas.getFirst()::isReady, withinNanos))
+                .isTrue();
+        assertThat(world.raft.chain().tip().block()).isEqualTo(last);
+        world.check();
     }
 
     private void assertResumesAt(BlockInfo last) {
