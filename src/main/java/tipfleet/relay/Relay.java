@@ -68,12 +68,10 @@ public final class Relay implements AutoCloseable {
         return fetch(block, staging, Urgency.CATCH_UP);
     }
 
-    /** Starts spreading a new block from the only node that has it. The caller vouches for the file and its digests. */
-    public void seed(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
-        seed(block, manifest, file, () -> true);
-    }
-
-    /** The same, but sinks wait until {@code released}, which must not block. Call {@link #release} when it changes. */
+    /**
+     * Starts spreading a new block from the only node that has it. The caller vouches for the file and its digests.
+     * Sinks wait until {@code released}, which must not block. Call {@link #release} when it changes.
+     */
     public void seed(BlockInfo block, ChunkDigests manifest, Path file, BooleanSupplier released) throws IOException {
         Share share = ShareOpener.openWhole(block.hash(), manifest, file);
         share.released = released;

@@ -43,7 +43,10 @@ final class Base implements AutoCloseable {
     final RocksDB db;
     final BlockFiles files;
 
-    /** Readers of final blocks, in the slot that their height gives. */
+    /**
+     * Readers of final blocks, in the slot that their height gives. The highest keeps a slot: readers that took turns
+     * in it would fill the old generation with garbage.
+     */
     final AtomicReferenceArray<@Nullable BlockFile> readers;
 
     private final Resources natives;

@@ -77,7 +77,9 @@ final class BaseView implements AutoCloseable {
             return null;
         }
         BlockFile reader = base.files.reader(entry.block());
-        base.readers.set(slot, reader);
+        if (cached == null || cached.info().height() < height) {
+            base.readers.set(slot, reader);
+        }
         return reader;
     }
 

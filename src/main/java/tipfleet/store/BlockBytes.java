@@ -6,42 +6,62 @@ import tipfleet.blockfile.ByteSource;
 import tipfleet.chain.BlockInfo;
 import tipfleet.ledger.Hash;
 
-/** Chooses how each read reaches its block file: small reads of the newest blocks by mapping, others by descriptor. */
+/**
+ * Chooses how each read reaches its block file: small reads of the newest blocks by mapping, others by descriptor.
+ *
+ * <p>Old blocks take turns in a few descriptors of their own. If they took turns in all of them, each channel would live
+ * just long enough to be promoted, and only a full collection would free it.
+ */
 final class BlockBytes implements AutoCloseable {
     /** A longer read is part of a scan, and gains from the kernel's read-ahead. */
     private static final int LONGEST_MAPPED_READ = 16 * 1024;
 
+    private static final int DESCRIPTORS_PER_OLD_ONE = 32;
+
     private final int mappedHeights;
+    private final int recentHeights;
     private final OpenFiles mappings;
-    private final OpenFiles descriptors;
+    private final OpenFiles recent;
+    private final OpenFiles old;
     private final AtomicLong newestHeight = new AtomicLong();
 
     BlockBytes(StoreFolder folder, StoreSettings settings) {
         mappedHeights = settings.mappedHeights();
         // Forks put more than one block at some heights.
         mappings = new OpenFiles(block -> new MappedFile(folder.block(block)), mappedHeights + mappedHeights / 2);
-        descriptors = new OpenFiles(block -> OpenFile.channel(folder.block(block)), settings.openFiles());
+        int oldFiles = Math.ceilDiv(settings.openFiles(), DESCRIPTORS_PER_OLD_ONE);
+        recentHeights = settings.openFiles() - oldFiles;
+        OpenFiles.Opener channels = block -> OpenFile.channel(folder.block(block));
+        recent = new OpenFiles(channels, recentHeights);
+        old = new OpenFiles(channels, oldFiles);
     }
 
     ByteSource of(BlockInfo block) {
         Hash hash = block.hash();
         long height = block.height();
         newestHeight.accumulateAndGet(height, Math::max);
-        return (position, into) -> {
-            boolean mapped = newestHeight.get() - height < mappedHeights && into.length <= LONGEST_MAPPED_READ;
-            (mapped ? mappings : descriptors).read(hash, position, into);
-        };
+        return (position, into) ->
+                filesFor(newestHeight.get() - height, into.length).read(hash, position, into);
     }
 
     /** Call it after replacing or deleting the block's file. */
     void forget(Hash block) throws IOException {
         mappings.forget(block);
-        descriptors.forget(block);
+        recent.forget(block);
+        old.forget(block);
     }
 
     @Override
     public void close() throws IOException {
         mappings.close();
-        descriptors.close();
+        recent.close();
+        old.close();
+    }
+
+    private OpenFiles filesFor(long depth, int readBytes) {
+        if (depth < mappedHeights && readBytes <= LONGEST_MAPPED_READ) {
+            return mappings;
+        }
+        return depth < recentHeights ? recent : old;
     }
 }

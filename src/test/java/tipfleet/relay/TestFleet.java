@@ -121,7 +121,7 @@ final class TestFleet implements AutoCloseable {
 
         void seed(TestBlock block) throws IOException {
             store(block);
-            relay.seed(block.info, block.manifest, path(block));
+            relay.seed(block.info, block.manifest, path(block), () -> true);
         }
 
         CompletableFuture<Void> fetch(TestBlock block) {

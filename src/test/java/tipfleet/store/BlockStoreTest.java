@@ -219,7 +219,29 @@ class BlockStoreTest {
 
         assertThat(ProcessUse.openFiles())
                 .filteredOn(file -> file.startsWith(StoreFolder.in(data).blocks()))
-                .hasSize(Stores.TINY.openFiles());
+                .hasSizeBetween(1, Stores.TINY.openFiles());
+    }
+
+    @Test
+    void readingOldBlocksLeavesTheNewestOpenAndUsesUpTheDescriptorsExactly() throws IOException {
+        List<BlockInfo> chain = new ArrayList<>();
+        for (Block block = first; chain.size() < 100; block = names.child(block, 2)) {
+            chain.add(Stores.add(store, block));
+        }
+        store.close();
+        StoreFolder folder = StoreFolder.in(data);
+        try (BlockFiles files = new BlockFiles(folder, new StoreSettings(1, 1, 1, 64, 0, 0), () -> {})) {
+            for (BlockInfo block : chain.reversed()) {
+                files.reader(block).ethereum();
+            }
+
+            assertThat(ProcessUse.openFiles())
+                    .filteredOn(file -> file.startsWith(folder.blocks()))
+                    .hasSize(64)
+                    .containsAll(chain.subList(38, 100).stream()
+                            .map(block -> folder.block(block.hash()))
+                            .toList());
+        }
     }
 
     @Test
