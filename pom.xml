@@ -5,7 +5,7 @@
 
   <groupId>tipfleet</groupId>
   <artifactId>tipfleet</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <description>Ledger read replicas that give the same answer from any server.</description>
 
   <properties>

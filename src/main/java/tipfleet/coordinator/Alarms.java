@@ -73,7 +73,8 @@ final class Alarms {
             alarms.add(new Alarm(
                     "feed_unheard",
                     "waiting for the feed: the log may be from a backup, and the feed may know of replicas that have"
-                            + " joined since. Start it, on an empty folder only if its own is lost"));
+                            + " joined since. Start it. If its folder is lost or a copy, also restart the coordinator nodes"
+                            + " with --fleet-size, the number of replicas that the fleet has"));
         }
         if (!alarms.isEmpty()) {
             return alarms;
@@ -103,7 +104,7 @@ final class Alarms {
             who.add(absent.size() - MAX_NAMED + " more that are listed as gone");
         }
         if (unheard.count() > absent.size()) {
-            who.add(unheard.count() - absent.size() + " whose joining the log has lost");
+            who.add(unheard.count() - absent.size() + " that the log does not count");
         }
         String why = switch (unheard.cause()) {
             case OUTAGE -> "";
@@ -123,6 +124,7 @@ final class Alarms {
     private static String explain(FleetStatus.Wait wait) {
         return switch (wait) {
             case NOTHING, HANDOVER -> "the next tip is being agreed";
+            case QUORUM -> "most replicas are gone. Start them, or `tipfleet drain` those that are gone for good";
             case COPIES -> "too few replicas hold the next block for it to be durable";
             case MOST_REPLICAS -> "most replicas lack the next block";
             case STRAGGLERS -> "some replicas lack the next block";

@@ -69,7 +69,7 @@ final class Rehearsal implements Effects {
         for (int term = 1; term <= TERMS; term++) {
             coordinator.elected(term, 0, 0, now);
             pass(BLOCK_INTERVAL);
-            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed"), 0, 0));
+            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed"), 0, 0, false));
             LivePeers peers = coordinator.livePeers();
             coordinator.assignSources(Topology.plan(peers.feeds(), peers.replicas(), peers.serving()));
             for (int block = 0; block < BLOCKS_PER_TERM; block++) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
 import tipfleet.ledger.Hash;
@@ -21,15 +22,16 @@ import tipfleet.node.VersionedFile;
 final class MemoryFile implements AutoCloseable {
     private static final Codec<Memory> CODEC = new Codec<>(Memory.class);
 
-    /** The same two figures as in {@link Chain}. */
-    record Memory(long version, int replicas) {
-        static Memory of(Chain chain) {
-            return new Memory(chain.version(), chain.replicas());
-        }
-    }
+    /**
+     * The same two figures as in {@link Chain}.
+     *
+     * @param folder the {@link DataDirectory#identity} of the one that it was written to; null before release 0.4.0
+     */
+    record Memory(long version, int replicas, @Nullable String folder) {}
 
     private final VersionedFile file;
     private final Path earlierCount;
+    private final String folder;
     private final BackgroundWriter<Chain> writer;
     private volatile Memory seen;
     private volatile Chain stored = Chain.EMPTY;
@@ -39,7 +41,8 @@ final class MemoryFile implements AutoCloseable {
     MemoryFile(DataDirectory data) throws IOException {
         file = new VersionedFile(data.resolve("memory"), "tipfleet feed memory, version 1");
         earlierCount = data.resolve("replicas");
-        onDisk = file.read().map(CODEC::decode).orElse(new Memory(0, readCount(earlierCount)));
+        folder = data.identity();
+        onDisk = file.read().map(CODEC::decode).orElse(new Memory(0, readCount(earlierCount), null));
         seen = onDisk;
         writer = new BackgroundWriter<>("feed-memory", this::write);
     }
@@ -48,9 +51,13 @@ final class MemoryFile implements AutoCloseable {
         return seen;
     }
 
+    boolean isCopy(Memory memory) {
+        return memory.folder() != null && !memory.folder().equals(folder);
+    }
+
     /** Never blocks. */
     void saw(Chain chain) {
-        seen = Memory.of(chain);
+        seen = memoryOf(chain);
         writer.offer(chain);
     }
 
@@ -73,7 +80,7 @@ final class MemoryFile implements AutoCloseable {
     }
 
     private void write(Chain chain) throws IOException {
-        Memory memory = Memory.of(chain);
+        Memory memory = memoryOf(chain);
         if (!memory.equals(onDisk)) {
             file.write(CODEC.encode(memory));
             Files.deleteIfExists(earlierCount);
@@ -81,6 +88,10 @@ final class MemoryFile implements AutoCloseable {
         }
         stored = chain;
         onStored.run();
+    }
+
+    private Memory memoryOf(Chain chain) {
+        return new Memory(chain.version(), chain.replicas(), folder);
     }
 
     /** Release 0.2.0 stored only the count of replicas, in decimal. */

@@ -206,7 +206,7 @@ final class Registrar {
         challenge = null;
         if (link != null) {
             MemoryFile.Memory seen = memory.get();
-            link.send(new FromFeed.Subscribe(self, seen.replicas(), seen.version()));
+            link.send(new FromFeed.Subscribe(self, seen.replicas(), seen.version(), memory.isCopy(seen)));
             pending.forEach(registration -> link.send(new FromFeed.Register(registration.block)));
         }
     }

@@ -194,6 +194,9 @@ public final class LocalFleet implements AutoCloseable {
                 "--credentials", FleetFile.credentials(settings.directory()).toString()));
         command.addAll(List.of("--host", endpoint.host(), "--port", Integer.toString(endpoint.port())));
         command.addAll(List.of("--coordinators", coordinators().toString()));
+        if (role == Role.COORDINATOR) {
+            command.addAll(List.of("--fleet-size", Integer.toString(settings.replicas())));
+        }
         if (role == Role.COORDINATOR && settings.replicas() == 1) {
             command.addAll(List.of("--min-copies", "1"));
         }

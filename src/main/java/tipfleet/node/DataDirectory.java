@@ -24,11 +24,13 @@ public final class DataDirectory implements AutoCloseable {
     private static final List<String> LABEL_PARTS = List.of("product", "format", "cluster", "owner");
 
     private final Path path;
+    private final Path label;
     private final FileChannel lock;
 
-    private DataDirectory(Path path, FileChannel lock) {
+    private DataDirectory(Path path, String label) throws IOException {
         this.path = path;
-        this.lock = lock;
+        this.label = path.resolve(label);
+        this.lock = lock(path, label);
     }
 
     /**
@@ -42,7 +44,7 @@ public final class DataDirectory implements AutoCloseable {
             DurableFiles.createDirectories(path);
             List<String> label = List.of(PRODUCT, FORMAT, cluster, owner);
             requireOurs(path, label);
-            DataDirectory opened = new DataDirectory(path, lock(path, String.join("+", label)));
+            DataDirectory opened = new DataDirectory(path, String.join("+", label));
             DurableFiles.sync(path);
             return opened;
         } catch (IOException e) {
@@ -56,6 +58,11 @@ public final class DataDirectory implements AutoCloseable {
 
     public Path resolve(String name) {
         return path.resolve(name);
+    }
+
+    /** Differs for a copy of the folder. */
+    public String identity() throws IOException {
+        return FileIdentity.of(label);
     }
 
     /** The bytes left on the folder's file system. */

@@ -6,13 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import tipfleet.node.DurableFiles;
+import tipfleet.node.FileIdentity;
 
-/**
- * An empty file beside a log, which is never changed. The log records its identity: its inode, and the time of its last
- * change, which the kernel sets and no program can restore. So a copy of the two does not match.
- */
+/** An empty file beside a log, which is never changed. The log records its identity, so a copy of the two does not match. */
 record Seal(Path path) {
     private static final String SUFFIX = ".seal";
 
@@ -32,6 +29,6 @@ record Seal(Path path) {
     }
 
     String identity() throws IOException {
-        return path.getFileName() + " " + new TreeMap<>(Files.readAttributes(path, "unix:ino,ctime"));
+        return FileIdentity.of(path);
     }
 }

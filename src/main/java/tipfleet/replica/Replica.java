@@ -57,8 +57,7 @@ public final class Replica implements AutoCloseable {
         store = parts.add(
                 BlockStore.open(data.path(), settings.store(), () -> importing.thenAccept(Importer::storeDamaged)));
         reportCache(metrics);
-        chainFile = parts.add(
-                new ChainFile(data.resolve("chain"), store, () -> importing.thenAccept(Importer::chainStored)));
+        chainFile = parts.add(new ChainFile(data.resolve("chain"), store, () -> importing.thenRun(this::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
         this.warmUp = warmUp;
 
@@ -127,6 +126,11 @@ public final class Replica implements AutoCloseable {
                 "tipfleet_replica_cache_capacity_bytes",
                 "The size at which that cache stops growing.",
                 settings.store()::cacheBytes);
+    }
+
+    private void chainStored() {
+        importer.chainStored();
+        session.chainStored(chainFile.stored());
     }
 
     private void progressed(Importer.Progress progress) {

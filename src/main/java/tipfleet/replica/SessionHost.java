@@ -86,6 +86,10 @@ final class SessionHost {
         });
     }
 
+    void chainStored(Chain stored) {
+        submit(now -> session.chainStored(stored, now));
+    }
+
     /** Returns the lease, so that the tip need not wait for it to run out, and lets go of every snapshot. */
     void leave(Duration patience) throws InterruptedException {
         submit(now -> {

@@ -234,7 +234,7 @@ final class HollowFleet implements AutoCloseable {
 
     private void toFeed(Outbox<FromFeed> link, ToFeed message) {
         if (message instanceof ToFeed.Leading) {
-            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0"), 0, chainVersion));
+            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0"), 0, chainVersion, false));
             leaderLink = link;
             announcedNanos = System.nanoTime();
             if (head != null) {

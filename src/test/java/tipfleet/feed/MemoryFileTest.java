@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.chain.BlockInfo;
@@ -34,6 +37,32 @@ class MemoryFileTest {
             try (MemoryFile reopened = new MemoryFile(data)) {
                 assertThat(reopened.get().version()).isEqualTo(ledger.get().version());
             }
+        }
+    }
+
+    @Test
+    void aCopyOfTheFolderIsKnownAsOneUntilItHasSeenAChain(@TempDir Path original, @TempDir Path copy)
+            throws IOException {
+        GrowingChain ledger = new GrowingChain(16);
+        ledger.add(null);
+        assertThat(isCopyAfter(original, memory -> memory.saw(ledger.get()))).isFalse();
+        try (Stream<Path> files = Files.list(original)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+
+        assertThat(isCopyAfter(original, _ -> {})).isFalse();
+        assertThat(isCopyAfter(copy, _ -> {})).isTrue();
+        assertThat(isCopyAfter(copy, memory -> memory.saw(ledger.get()))).isFalse();
+        assertThat(isCopyAfter(copy, _ -> {})).isFalse();
+    }
+
+    private static boolean isCopyAfter(Path directory, Consumer<MemoryFile> event) throws IOException {
+        try (DataDirectory data = DataDirectory.open(directory, "cluster", "feed");
+                MemoryFile memory = new MemoryFile(data)) {
+            event.accept(memory);
+            return memory.isCopy(memory.get());
         }
     }
 }

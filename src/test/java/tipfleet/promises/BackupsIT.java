@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
@@ -20,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 /** P2 and P5 when every coordinator node comes back from a backup, and the replicas that start first know no better. */
 @InBothReadModes
 class BackupsIT {
+    private static final Map<String, String> ANY_TWO_CARRY_ON = Map.of("TIPFLEET_MIN_SHARE", "0");
     private static final List<String> TWO = List.of("replica-0", "replica-1");
     private static final List<String> THREE = List.of("replica-2", "replica-3", "replica-4");
 
@@ -29,13 +29,16 @@ class BackupsIT {
     @Parameter
     private ReadMode mode;
 
+    @TempDir
+    private Path directory;
+
     private UpFleet fleet;
     private List<String> coordinators;
     private Block first;
 
-    @BeforeEach
-    void start(@TempDir Path directory) throws IOException {
-        fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 5, "--ledger", "none", "--tip-read", mode);
+    private void start(Map<String, String> settings) throws IOException {
+        fleet = new UpFleet(
+                settings, directory.resolve("fleet"), "--replicas", 5, "--ledger", "none", "--tip-read", mode);
         coordinators = fleet.ids("coordinator");
         first = ledger.first(0);
         fleet.publishAndAwaitTip(first);
@@ -48,7 +51,38 @@ class BackupsIT {
     }
 
     @Test
+    void byDefaultTwoOfFiveCarryOnOnlyAtTheOperatorsWord() throws Exception {
+        start(Map.of());
+        THREE.forEach(fleet::kill);
+        Block next = ledger.after(first, 3);
+        fleet.publish(next);
+
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").toString().contains("most replicas are gone"));
+        assertServe(TWO, first);
+
+        assertThat(fleet.run("drain", THREE.getFirst()).status()).isZero();
+        fleet.publishAndAwaitTip(next);
+        assertServe(TWO, next);
+    }
+
+    @Test
+    void theSizeThatUpGivesStandsInForAFeedFromTheSameBackup() throws Exception {
+        start(Map.of());
+        backUp(coordinators);
+        backUp(List.of(fleet.feed()));
+        TWO.forEach(fleet::kill);
+        Block last = fleet.publishBranch(ledger, first, 2);
+
+        restoreAndStart(TWO);
+
+        assertRefuseUntilHeard(TWO, THREE);
+        restart(THREE);
+        assertServe(fleet.ids("replica"), last);
+    }
+
+    @Test
     void mostReplicasMissedTheLastTips() throws Exception {
+        start(ANY_TWO_CARRY_ON);
         backUp(coordinators);
         THREE.forEach(fleet::kill);
         Block abandoned = fleet.publishBranch(ledger, first, 2);
@@ -65,6 +99,7 @@ class BackupsIT {
 
     @Test
     void mostReplicasWereAwayWhenTheBackupWasMade() throws Exception {
+        start(ANY_TWO_CARRY_ON);
         THREE.forEach(fleet::kill);
         Block backedUp = fleet.publishBranch(ledger, first, 1);
         backUp(coordinators);
@@ -83,6 +118,7 @@ class BackupsIT {
 
     @Test
     void theCoordinatorsFilesShowNothingAndTheFeedIsLate() throws Exception {
+        start(ANY_TWO_CARRY_ON);
         coordinators.forEach(fleet::kill);
         Map<String, Path> originals = new HashMap<>();
         for (String node : coordinators) {
@@ -112,6 +148,7 @@ class BackupsIT {
     /** The operator's word that the others are gone for good was wrong, and the fleet goes another way meanwhile. */
     @Test
     void replicasThatKnewBetterButWereDrainedRefuseUntilTheFleetHasPassedThem() throws Exception {
+        start(ANY_TWO_CARRY_ON);
         backUp(coordinators);
         THREE.forEach(fleet::kill);
         Block lost = first;
@@ -140,6 +177,7 @@ class BackupsIT {
     /** They were only paused, so they still have the snapshot of their last tip, whose epoch now names another block. */
     @Test
     void replicasThatRanOnNeverAnswerFromALostTipThatHadTheSameEpoch() throws Exception {
+        start(ANY_TWO_CARRY_ON);
         backUp(coordinators);
         THREE.forEach(fleet::kill);
         assertServe(TWO, fleet.publishBranch(ledger, first, 1));

@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 final class UpFleet implements AutoCloseable {
     private static final int PORTS = 40;
 
+    private final Map<String, String> environment;
     private final Path directory;
     private final List<Object> command = new ArrayList<>();
     private final Map<String, ProcessHandle> processes = new HashMap<>();
@@ -31,6 +32,12 @@ final class UpFleet implements AutoCloseable {
     private JsonNode file;
 
     UpFleet(Path directory, Object... options) throws IOException {
+        this(Map.of(), directory, options);
+    }
+
+    /** @param environment for every node, also when it restarts */
+    UpFleet(Map<String, String> environment, Path directory, Object... options) throws IOException {
+        this.environment = environment;
         this.directory = directory;
         command.addAll(List.of("up", "--dir", directory, "--base-port", FreePorts.findRange(PORTS)));
         command.addAll(List.of(options));
@@ -42,7 +49,7 @@ final class UpFleet implements AutoCloseable {
         Path fleetFile = directory.resolve("fleet.json");
         Path output = directory.resolveSibling(directory.getFileName() + ".out");
         Files.deleteIfExists(fleetFile);
-        up = Launcher.startingQuickly(Launcher.command(command.toArray()))
+        up = forNodes(Launcher.command(command.toArray()))
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
@@ -209,7 +216,7 @@ final class UpFleet implements AutoCloseable {
 
     /** Runs the node's {@code command}, from a folder that has nothing to do with the fleet. */
     void restart(String id) throws IOException {
-        Process process = Launcher.startingQuickly(new ProcessBuilder(node(id).path("command")
+        Process process = forNodes(new ProcessBuilder(node(id).path("command")
                         .valueStream()
                         .map(JsonNode::asString)
                         .toList()))
@@ -219,6 +226,11 @@ final class UpFleet implements AutoCloseable {
                         directory.resolveSibling(id + ".restarted.log").toFile()))
                 .start();
         processes.put(id, process.toHandle());
+    }
+
+    private ProcessBuilder forNodes(ProcessBuilder builder) {
+        builder.environment().putAll(environment);
+        return Launcher.startingQuickly(builder);
     }
 
     void wipe(String id) throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.log.Command;
 
 /** What can go wrong. Each method causes a fault and returns its cure. */
@@ -171,6 +172,21 @@ final class Faults {
             unstall.run();
             world.ledger.extend();
         });
+    }
+
+    /** Kills a range of the replicas, and returns their restarts. */
+    List<Runnable> killReplicas(int from, int to) {
+        return world.replicas.subList(from, to).stream().map(this::kill).toList();
+    }
+
+    /** Restarts every coordinator node with only the first {@code backup} entries of the log. */
+    void restoreCoordinators(int backup, boolean noticed) {
+        List<Runnable> restarts =
+                List.copyOf(world.raft.nodes).stream().map(this::kill).toList();
+        world.raft.forgetAfter(backup, noticed);
+        world.ledger.forgetLeader();
+        world.scheduler.runFor(3 * Timing.SECOND / 2);
+        restarts.forEach(Runnable::run);
     }
 
     Runnable loseFeed() {

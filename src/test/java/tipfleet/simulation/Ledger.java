@@ -133,7 +133,7 @@ final class Ledger {
             subscribe = () -> {
                 if (world.feedOutages == 0) {
                     subscribe = () -> {};
-                    FromFeed subscription = new FromFeed.Subscribe(SELF, replicaCount, chainVersion);
+                    FromFeed subscription = new FromFeed.Subscribe(SELF, replicaCount, chainVersion, false);
                     node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, subscription));
                 }
             };

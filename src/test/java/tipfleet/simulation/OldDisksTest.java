@@ -65,7 +65,7 @@ class OldDisksTest {
     void aRegistrationThatWasLostIsNotMistakenForTheNext() {
         start(3, ReadMode.LEASE, 1);
         Runnable cure = world.replicas.getFirst().importer.stall();
-        List<Runnable> restarts = kill(1, 3);
+        List<Runnable> restarts = faults.killReplicas(1, 3);
         world.publish(1);
         Runnable reconnect = faults.cutOff(world.replicas.getFirst());
         restoreCoordinators();
@@ -101,7 +101,7 @@ class OldDisksTest {
         List<Disk> oldDisks =
                 List.of(world.disks.get(0).copy(), world.disks.get(1).copy());
         BlockInfo last = world.publish(5).getLast();
-        List<Runnable> restarts = kill(0, 5);
+        List<Runnable> restarts = faults.killReplicas(0, 5);
         world.disks.set(0, oldDisks.get(0));
         world.disks.set(1, oldDisks.get(1));
         restoreCoordinators();
@@ -120,9 +120,9 @@ class OldDisksTest {
     @Test
     void aCopiedLogWaitsForTheTwoThatCarriedOnAloneThroughEveryRestart() {
         start(5, ReadMode.LEASE, 1);
-        List<Runnable> away = kill(0, 3);
+        List<Runnable> away = faults.killReplicas(0, 3);
         BlockInfo last = world.publish(3).getLast();
-        List<Runnable> lastHolders = kill(3, 5);
+        List<Runnable> lastHolders = faults.killReplicas(3, 5);
         restoreCoordinators(true);
         away.forEach(Runnable::run);
         assertWaitsFor(2, "replica-3", "replica-4");
@@ -141,10 +141,10 @@ class OldDisksTest {
                 world.replicas.subList(3, 5).stream().map(faults::drain).toList();
         world.scheduler.runFor(SECOND);
         backup = world.raft.log.size();
-        List<Runnable> away = kill(0, 3);
+        List<Runnable> away = faults.killReplicas(0, 3);
         undos.forEach(Runnable::run);
         BlockInfo last = world.publish(3).getLast();
-        List<Runnable> lastHolders = kill(3, 5);
+        List<Runnable> lastHolders = faults.killReplicas(3, 5);
 
         restoreCoordinators(true);
         away.forEach(Runnable::run);
@@ -157,15 +157,15 @@ class OldDisksTest {
 
     @Test
     void replicasThatJoinedAfterTheBackupAreWaitedForUntilTheyAreDrained() {
-        world = new World(Setup.of(5, ReadMode.LEASE), new Scheduler(1, false));
+        world = new World(Setup.anyTwoCarryOn(5, ReadMode.LEASE), new Scheduler(1, false));
         faults = new Faults(world);
-        List<Runnable> joins = kill(2, 5);
+        List<Runnable> joins = faults.killReplicas(2, 5);
         world.publish(3);
         backup = world.raft.log.size();
         Disk old = world.disks.getFirst().copy();
         joins.forEach(Runnable::run);
         BlockInfo last = world.publish(3).getLast();
-        List<Runnable> restarts = kill(0, 5);
+        List<Runnable> restarts = faults.killReplicas(0, 5);
         world.disks.set(0, old);
         world.ledger.loseFolder();
         restoreCoordinators(true);
@@ -184,15 +184,15 @@ class OldDisksTest {
 
     @Test
     void theFeedIsAwaitedAndTellsOfReplicasThatNoOtherHasHeardOf() {
-        world = new World(Setup.of(5, ReadMode.LEASE), new Scheduler(1, false));
+        world = new World(Setup.anyTwoCarryOn(5, ReadMode.LEASE), new Scheduler(1, false));
         faults = new Faults(world);
-        List<Runnable> joins = kill(2, 5);
+        List<Runnable> joins = faults.killReplicas(2, 5);
         world.publish(3);
         backup = world.raft.log.size();
-        List<Runnable> founders = kill(0, 2);
+        List<Runnable> founders = faults.killReplicas(0, 2);
         joins.forEach(Runnable::run);
         BlockInfo last = world.publish(3).getLast();
-        List<Runnable> newcomers = kill(2, 5);
+        List<Runnable> newcomers = faults.killReplicas(2, 5);
         Runnable startFeed = faults.loseFeed();
         restoreCoordinators(true);
         founders.forEach(Runnable::run);
@@ -211,11 +211,11 @@ class OldDisksTest {
     @Test
     void oneReplicaThatKnowsALittleBetterMakesEveryLeaderWaitForAll() {
         start(5, ReadMode.LEASE, 1);
-        List<Runnable> ignorant = kill(0, 2);
+        List<Runnable> ignorant = faults.killReplicas(0, 2);
         world.publish(2);
         Runnable witness = faults.kill(world.replicas.get(2));
         BlockInfo last = world.publish(2).getLast();
-        List<Runnable> lastHolders = kill(3, 5);
+        List<Runnable> lastHolders = faults.killReplicas(3, 5);
         restoreCoordinators();
         witness.run();
         world.scheduler.runFor(5 * SECOND);
@@ -237,7 +237,7 @@ class OldDisksTest {
         BlockInfo last = world.ledger.extend();
         world.scheduler.runUntil(world::tipIsHead, 5 * SECOND);
         world.scheduler.runFor(SECOND / 4);
-        List<Runnable> restarts = kill(0, 3);
+        List<Runnable> restarts = faults.killReplicas(0, 3);
         assertThat(world.promises.firstServed(last)).isLessThan(world.scheduler.now());
         assertThat(world.disks).allMatch(disk -> !disk.newestHeard.tip().block().equals(last));
 
@@ -254,7 +254,7 @@ class OldDisksTest {
     void anEmptyDiskIsNoWitness() {
         start(5, ReadMode.LEASE, 1);
         BlockInfo last = world.publish(3).getLast();
-        List<Runnable> restarts = kill(0, 5);
+        List<Runnable> restarts = faults.killReplicas(0, 5);
         List.of(0, 1, 2).forEach(index -> world.disks.set(index, new Disk()));
         restoreCoordinators();
         restarts.subList(0, 3).forEach(Runnable::run);
@@ -306,7 +306,7 @@ class OldDisksTest {
     @ValueSource(ints = {1, 30})
     void aFeedThatMissedTheLastTipsVouchesOnlyForTheHead(int backlog) {
         start(5, ReadMode.LEASE, 1);
-        List<Runnable> away = kill(0, 3);
+        List<Runnable> away = faults.killReplicas(0, 3);
         List<Runnable> cures = world.replicas.subList(3, 5).stream()
                 .map(replica -> replica.importer.stall())
                 .toList();
@@ -317,7 +317,7 @@ class OldDisksTest {
         cures.forEach(Runnable::run);
         world.scheduler.runUntil(world::tipIsHead, 60 * SECOND);
         world.scheduler.runFor(SECOND);
-        kill(3, 5);
+        faults.killReplicas(3, 5);
         restoreCoordinators();
         world.promises.logWasLost();
         away.forEach(Runnable::run);
@@ -333,14 +333,14 @@ class OldDisksTest {
     @Test
     void aTipThatOnlyItsHoldersFilesShowIsNotGoneBackFrom() {
         start(5, ReadMode.LEASE, 1);
-        List<Runnable> away = kill(0, 3);
+        List<Runnable> away = faults.killReplicas(0, 3);
         world.chainWriteTime = () -> SECOND / 2;
         BlockInfo last = world.ledger.extend();
         world.scheduler.runFor(SECOND / 10);
         backup = world.raft.log.size();
         world.scheduler.runUntil(world::tipIsHead, 5 * SECOND);
         world.scheduler.runFor(SECOND / 4);
-        List<Runnable> holders = kill(3, 5);
+        List<Runnable> holders = faults.killReplicas(3, 5);
         assertThat(world.promises.firstServed(last)).isLessThan(world.scheduler.now());
         assertThat(world.disks).allMatch(disk -> !disk.newestHeard.tip().block().equals(last));
         faults.loseFeed();
@@ -366,9 +366,9 @@ class OldDisksTest {
         recent = world.raft.chain();
         world.publish(1);
         backup = world.raft.log.size();
-        List<Runnable> away = kill(0, 3);
+        List<Runnable> away = faults.killReplicas(0, 3);
         BlockInfo last = world.publish(3).getLast();
-        kill(3, 5);
+        faults.killReplicas(3, 5);
         befallsTheFeed.run();
         restoreCoordinators(false);
         away.forEach(Runnable::run);
@@ -385,7 +385,7 @@ class OldDisksTest {
         if (!feedRuns) {
             faults.loseFeed();
         }
-        List<Runnable> restarts = kill(0, 5);
+        List<Runnable> restarts = faults.killReplicas(0, 5);
         List.copyOf(world.raft.nodes).stream().map(faults::kill).toList().forEach(Runnable::run);
         restarts.subList(0, replicas).forEach(Runnable::run);
 
@@ -400,7 +400,7 @@ class OldDisksTest {
         world.publish(1);
 
         faults.loseFeed();
-        List<Runnable> restarts = kill(0, 5);
+        List<Runnable> restarts = faults.killReplicas(0, 5);
         faults.kill(world.raft.leader());
         world.scheduler.runFor(5 * SECOND);
         restarts.subList(0, 3).forEach(Runnable::run);
@@ -420,15 +420,10 @@ class OldDisksTest {
     }
 
     private void start(int replicas, ReadMode mode, long seed) {
-        world = World.serving(Setup.of(replicas, mode), seed);
+        world = World.serving(Setup.anyTwoCarryOn(replicas, mode), seed);
         faults = new Faults(world);
         world.publish(3);
         backup = world.raft.log.size();
-    }
-
-    /** Kills a range of the replicas, and returns their restarts. */
-    private List<Runnable> kill(int from, int to) {
-        return world.replicas.subList(from, to).stream().map(faults::kill).toList();
     }
 
     private void assertWaitsFor(int count, String... names) {
@@ -459,11 +454,6 @@ class OldDisksTest {
     }
 
     private void restoreCoordinators(boolean noticed) {
-        List<Runnable> restarts =
-                List.copyOf(world.raft.nodes).stream().map(faults::kill).toList();
-        world.raft.forgetAfter(backup, noticed);
-        world.ledger.forgetLeader();
-        world.scheduler.runFor(3 * SECOND / 2);
-        restarts.forEach(Runnable::run);
+        faults.restoreCoordinators(backup, noticed);
     }
 }

@@ -92,7 +92,10 @@ enum PlantedBug {
     FEED_THAT_HAS_SEEN_MORE_IGNORED(
             RestoreTrial.Rollback.class, List.of(leader("RollCall", "feed.chainVersion() > chain.version()", "false"))),
     NO_WITNESS_AFTER_A_RESTART(
-            RestoreTrial.Rollback.class, List.of(leader("Witnesses", "restart > log.state().trustedIn()", "false"))),
+            RestoreTrial.Rollback.class, List.of(leader("RollCall", "restart <= log.state().trustedIn()", "true"))),
+    TIP_WITHOUT_A_QUORUM(QuorumTrial.class, List.of(leader("Census", "quorum() == 0", "true"))),
+    NO_MAJORITY_AFTER_A_RESTART(QuorumTrial.class, List.of(leader("Majority", "policy.minShare() == 0", "true"))),
+    FLEET_SIZE_IGNORED(QuorumTrial.class, List.of(leader("Majority", "policy.fleetSize()", "0"))),
     LAST_TIP_NOT_PRESUMED(
             RestoreTrial.class, List.of(leader("RollCall", "heldBy.values().forEach(held::addAll);", ""))),
     HOLDING_BEFORE_THE_CHAIN_IS_STORED(RestoreTrial.class, List.of(replica("ImportPlan", "findable && ", ""))),

@@ -142,6 +142,7 @@ final class ReplicaHost extends Host implements SessionEffects {
     private void writeChain(Chain chain) {
         after(world.chainWriteTime.getAsLong(), () -> {
             disk.newestHeard = chain;
+            session.chainStored(chain, clock());
             importer.plan();
             if (chain.equals(toRemember)) {
                 toRemember = null;

@@ -6,17 +6,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.leader.Policy;
 
 /**
  * The worst of restores. After a backup the fleet may grow, and then as few as two replicas carry the tip on through
- * forks. Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
+ * forks, as with {@link Setup#anyTwoCarryOn}. Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
  * the feed and the replicas that were away, and the replicas start one by one in any order, with elections between.
  */
-class RestoreTrial implements LongFunction<Optional<String>> {
+class RestoreTrial implements Trial {
     /**
      * The coordinator's disks show nothing, as when volumes are rolled back. The feed may be late or wiped, unless the fleet
      * has grown.
@@ -32,15 +30,6 @@ class RestoreTrial implements LongFunction<Optional<String>> {
         return true;
     }
 
-    /** What broke in the first seeds. */
-    List<String> failures(long count) {
-        return LongStream.range(0, count)
-                .parallel()
-                .mapToObj(seed -> apply(seed).map(what -> what + " in seed " + seed))
-                .flatMap(Optional::stream)
-                .toList();
-    }
-
     @Override
     public Optional<String> apply(long seed) {
         return Violation.of(() -> new Run(new Scheduler(seed, false)).run());
@@ -54,7 +43,10 @@ class RestoreTrial implements LongFunction<Optional<String>> {
         Run(Scheduler scheduler) {
             this.scheduler = scheduler;
             Setup setup = Setup.of(scheduler.random.nextInt(3, 7), scheduler.pick(List.of(ReadMode.values())));
-            world = new World(setup.with(Policy.of(2, scheduler.pick(List.of(2, 4, 16)), 64)), scheduler);
+            world = new World(
+                    setup.with(
+                            Policy.of(2, scheduler.pick(List.of(2, 4, 16)), 64).withFleet(0, 1)),
+                    scheduler);
             faults = new Faults(world);
         }
 
@@ -98,7 +90,7 @@ class RestoreTrial implements LongFunction<Optional<String>> {
             }
             world.raft.forgetAfter(backup, disksShowIt());
             world.promises.logWasLost();
-            startAgain();
+            world.startAfterPowerCut(inSomeOrder());
         }
 
         private void publishUntilThePowerFails() {
@@ -115,25 +107,6 @@ class RestoreTrial implements LongFunction<Optional<String>> {
             scheduler.runUntil(() -> world.raft.chain().epoch() > epoch, scheduler.millis(0, 3_000));
             scheduler.runFor(scheduler.millis(0, 200));
             faults.powerCut();
-        }
-
-        private void startAgain() {
-            world.ledger.forgetLeader();
-            scheduler.runFor(3 * SECOND / 2);
-            for (int node = 0; node < world.setup.coordinators(); node++) {
-                world.restartCoordinator(node);
-            }
-            for (ReplicaHost replica : inSomeOrder()) {
-                world.restartReplica(replica.index);
-                scheduler.runFor(scheduler.millis(0, 5_000));
-                if (scheduler.chance(0.3)) {
-                    world.raft.elect();
-                }
-            }
-            world.awaitCalm(45 * SECOND);
-            world.publish(1);
-            world.awaitCalm(45 * SECOND);
-            world.check();
         }
 
         /** Often the founders come first, which is the worst case. */

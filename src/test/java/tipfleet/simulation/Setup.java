@@ -29,6 +29,12 @@ record Setup(
                 replicas, 3, List.of(readMode), policy, ImportPlan.Limits.DEFAULT, false, 100 * Timing.MILLISECOND);
     }
 
+    /** Without the help of a quorum, and with a size that is given but tells nothing. The roll call is then on its own. */
+    static Setup anyTwoCarryOn(int replicas, ReadMode readMode) {
+        Setup setup = of(replicas, readMode);
+        return setup.with(setup.policy().withFleet(0, 1));
+    }
+
     Setup with(Policy other) {
         return new Setup(replicas, coordinators, readModes, other, limits, worstClocks, queryGapNanos);
     }

@@ -77,7 +77,16 @@ public final class Simulate {
             @Parameters(paramLabel = "COUNT", defaultValue = "2000") long count,
             @Option(names = "--volumes", description = "Roll back whole volumes, so that the files show nothing.")
                     boolean volumes) {
-        List<String> failures = (volumes ? new RestoreTrial.Rollback() : new RestoreTrial()).failures(count);
+        return report(volumes ? new RestoreTrial.Rollback() : new RestoreTrial(), count);
+    }
+
+    @Command(description = "Rolls the coordinator's and the feed's volumes back to one moment.")
+    int quorums(@Parameters(paramLabel = "COUNT", defaultValue = "2000") long count) {
+        return report(new QuorumTrial(), count);
+    }
+
+    private static int report(Trial trial, long count) {
+        List<String> failures = trial.failures(count);
         failures.stream().limit(20).forEach(System.out::println);
         System.out.printf("%d of %d seeds broke a promise.%n", failures.size(), count);
         return failures.isEmpty() ? 0 : 1;

@@ -54,6 +54,11 @@ class SimulationTest {
     }
 
     @Test
+    void norDoesOneThatTakesTheFeedBackToo() {
+        assertThat(new QuorumTrial().failures(1_000)).isEmpty();
+    }
+
+    @Test
     void seedReplaysExactly() {
         assertThat(logOfSeed(7)).hasSizeGreaterThan(20).isEqualTo(logOfSeed(7)).isNotEqualTo(logOfSeed(8));
     }

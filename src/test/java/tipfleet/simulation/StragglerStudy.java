@@ -24,7 +24,7 @@ final class StragglerStudy {
     private static final double[] SLOW_MACHINES = {4, 2.5, 2.5, 2, 2, 1.7};
 
     private static final Workload USUAL = new Workload(0.12, true);
-    private static final Policy WAIT_FOR_ALL = new Policy(2, 16, 64, 3_600 * SECOND, 0, 3_600 * SECOND);
+    private static final Policy WAIT_FOR_ALL = new Policy(2, 0.5, 0, 16, 64, 3_600 * SECOND, 0, 3_600 * SECOND);
 
     /** {@code share} is 0 for "wait for all". */
     record Result(
@@ -61,7 +61,7 @@ final class StragglerStudy {
     }
 
     private static Policy policy(long graceMillis, double share) {
-        return new Policy(2, 16, 64, graceMillis * MILLISECOND, share, Policy.DEFAULT.longGraceNanos());
+        return new Policy(2, 0.5, 0, 16, 64, graceMillis * MILLISECOND, share, Policy.DEFAULT.longGraceNanos());
     }
 
     private static String rows(Workload workload, Policy... policies) {

@@ -108,6 +108,26 @@ final class World {
         }
     }
 
+    /** Starts the replicas one by one, with elections between, and requires the fleet to go on. */
+    void startAfterPowerCut(List<ReplicaHost> order) {
+        ledger.forgetLeader();
+        scheduler.runFor(3 * Timing.SECOND / 2);
+        for (int node = 0; node < setup.coordinators(); node++) {
+            restartCoordinator(node);
+        }
+        for (ReplicaHost replica : order) {
+            restartReplica(replica.index);
+            scheduler.runFor(scheduler.millis(0, 5_000));
+            if (scheduler.chance(0.3)) {
+                raft.elect();
+            }
+        }
+        awaitCalm(45 * Timing.SECOND);
+        publish(1);
+        awaitCalm(45 * Timing.SECOND);
+        check();
+    }
+
     /** Makes a block every 2 s, and returns them. */
     List<BlockInfo> publish(int blocks) {
         List<BlockInfo> made = new ArrayList<>();

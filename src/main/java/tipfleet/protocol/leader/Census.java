@@ -8,18 +8,23 @@ import tipfleet.protocol.ReplicaState;
 /** Who holds what, in a form whose questions cost the same at any size of fleet. Answers are orders, or 0. */
 final class Census {
     private final Policy policy;
+    private final Replay log;
     private final Map<Member, Count> counted = new HashMap<>();
     private final Tally serving = new Tally();
     /** The serving and the benched. Counting the benched keeps the fleet from being halved again and again. */
     private final Tally fleet = new Tally();
 
     private final Tally live = new Tally();
+    /** The live and undrained, by the newest block in their stored chains. So a fleet that grows holds nothing back. */
+    private final Tally informed = new Tally();
+
     private int complete;
 
-    private record Count(ReplicaState state, boolean drained, long progress, boolean complete) {}
+    private record Count(ReplicaState state, boolean drained, long progress, long informedOf, boolean complete) {}
 
-    Census(Policy policy) {
+    Census(Policy policy, Replay log) {
         this.policy = policy;
+        this.log = log;
     }
 
     /** Must follow every change to the member's state or holdings, and every fork. */
@@ -29,7 +34,10 @@ final class Census {
             return;
         }
         boolean isComplete = member.holdings != null && member.holdings.complete();
-        Count count = new Count(member.state, member.drained, member.progress(lastFork), isComplete);
+        long progress = member.progress(lastFork);
+        // A block is reported as held only once the stored chain has it.
+        Count count =
+                new Count(member.state, member.drained, progress, Math.max(progress, member.storedHead), isComplete);
         Count old = counted.put(member, count);
         if (!count.equals(old)) {
             add(old, -1);
@@ -42,8 +50,18 @@ final class Census {
     }
 
     /** The newest block with enough durable copies, wherever they are. */
-    long durable() {
+    long copied() {
         return live.heldBy(policy.minCopies());
+    }
+
+    /** The newest such block that a quorum could tell a later leader of. */
+    long durable() {
+        return quorum() == 0 ? copied() : Math.min(copied(), informed.heldBy(quorum()));
+    }
+
+    /** Whether too few are live for a quorum. */
+    boolean mostAreGone() {
+        return informed.size() < quorum();
     }
 
     /**
@@ -82,6 +100,10 @@ final class Census {
         return complete > 0;
     }
 
+    private int quorum() {
+        return policy.quorumOf(log.state().electorate().size());
+    }
+
     private int few() {
         return Math.max(1, (int) (policy.shortShare() * fleet.size()));
     }
@@ -91,6 +113,9 @@ final class Census {
             return;
         }
         live.add(count.progress(), change);
+        if (!count.drained()) {
+            informed.add(count.informedOf(), change);
+        }
         complete += count.complete() ? change : 0;
         if (count.state() != ReplicaState.CATCHING_UP && !count.drained()) {
             fleet.add(count.progress(), change);

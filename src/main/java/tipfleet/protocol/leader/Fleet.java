@@ -55,7 +55,7 @@ final class Fleet {
         this.rosterLog = rosterLog;
         this.rollCall = rollCall;
         this.effects = effects;
-        this.census = new Census(policy);
+        this.census = new Census(policy, log);
         this.paceKnownAt = electedAt + Timing.RENEWAL_INTERVAL;
         this.nextSweepAt = electedAt;
         this.faultSeenAt = electedAt;

@@ -51,7 +51,7 @@ public record FleetStatus(
      *
      * @param count how many more replicas
      * @param absent those that it can name
-     * @param feed whether the feed must be heard too
+     * @param feed whether the feed must be heard too, on its own folder or with the fleet's size given
      */
     public record Unheard(int count, Cause cause, List<String> absent, boolean feed) {
         public enum Cause {
@@ -70,6 +70,8 @@ public record FleetStatus(
     public enum Wait {
         /** The tip is the head. */
         NOTHING,
+        /** Most replicas are gone, so those that return could not tell of a tip that the log has lost. */
+        QUORUM,
         /** Too few replicas hold the next block for it to be durable. */
         COPIES,
         /** More than half lack the next block, so the fault is shared and nobody is benched. */

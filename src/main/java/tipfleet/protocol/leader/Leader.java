@@ -272,8 +272,10 @@ final class Leader {
             return Wait.NOTHING;
         } else if (next != null) {
             return now < forkSettlesAt(next, now) ? Wait.REST_OF_FORK : Wait.HANDOVER;
-        } else if (fleet.census().durable() <= log.tipOrder()) {
+        } else if (fleet.census().copied() <= log.tipOrder()) {
             return Wait.COPIES;
+        } else if (fleet.census().mostAreGone()) {
+            return Wait.QUORUM;
         }
         return fleet.census().heldByHalf() <= log.tipOrder() ? Wait.MOST_REPLICAS : Wait.STRAGGLERS;
     }

@@ -38,6 +38,8 @@ final class Member {
     long heardStamp;
     /** The highest order that it has ever reported, on any branch. */
     long reached;
+    /** The order of the head of the chain on its disk. */
+    long storedHead;
 
     boolean left;
 
@@ -75,6 +77,7 @@ final class Member {
         lastRenewal = renewal.number();
         heardStamp = Math.max(heardStamp, renewal.heardStamp());
         reached = Math.max(reached, holdings == null ? 0 : holdings.newest());
+        storedHead = renewal.storedHead();
         chainVersion = renewal.chainVersion();
         left |= renewal.leaving();
     }
@@ -83,6 +86,7 @@ final class Member {
     void disregardChain() {
         holdings = null;
         reached = 0;
+        storedHead = 0;
         chainVersion = Long.MAX_VALUE;
     }
 

@@ -28,10 +28,10 @@ import tipfleet.protocol.message.ToCoordinator.Memory;
  * <p>Without such a sign, waiting for all would turn each dead replica into an outage. Disks go back only across a
  * restart, which outlasts a lease, so one replica that was in contact until just now vouches for the log, and an ordinary
  * failover waits for nobody. Otherwise most of the fleet must be heard, not counting those on empty disks, or all of it.
- * If most coordinator nodes have restarted, it takes {@link Witnesses} too.
+ * If most coordinator nodes have restarted, it takes a {@link Majority} and {@link Witnesses} too.
  *
- * <p>No wait has a time limit. Only an operator can go on without a replica, by draining it, or without the feed,
- * by starting an empty one.
+ * <p>No wait has a time limit. Only an operator can go on without a replica, by draining it, or without the feed's
+ * own folder, by giving the fleet's size.
  */
 final class RollCall {
     private final long term;
@@ -40,6 +40,7 @@ final class RollCall {
     private final Effects effects;
     private final Attendance attendance;
     private final Witnesses witnesses;
+    private final Majority majority;
     private final int fleet;
     private final int most;
 
@@ -47,6 +48,7 @@ final class RollCall {
     private final Map<String, List<Hash>> heldBy = new HashMap<>();
 
     private boolean feedHeard;
+    private boolean feedRemembers;
     private int countedByFeed;
     private boolean vouchedFor;
     private int adoptionsInFlight;
@@ -62,7 +64,11 @@ final class RollCall {
         fleet = log.state().fleetSize();
         int holdersOfAnyTip = Math.max(Math.ceilDiv(fleet, 2), policy.minCopies());
         most = fleet - holdersOfAnyTip + 1;
-        witnesses = new Witnesses(restart, policy, log);
+        witnesses = new Witnesses(policy, log);
+        majority = new Majority(policy, log.state());
+        if (restart <= log.state().trustedIn()) {
+            trustRestart();
+        }
         reviewWitnesses();
     }
 
@@ -73,15 +79,18 @@ final class RollCall {
         }
         vouchedFor |= memory.inContact();
         if (memory.inContact() && memory.serving()) {
-            witnesses.excuse();
+            trustRestart();
         }
         heldBy.put(replica, memory.held());
-        attendance.heard(replica, memory.blank() && log.chain().version() > 0);
+        boolean blank = memory.blank() && log.chain().version() > 0;
+        attendance.heard(replica, blank);
+        majority.accountFor(replica, blank);
         reviewWitnesses();
     }
 
     void feedHeard(FromFeed.Subscribe feed) {
         feedHeard = true;
+        feedRemembers |= feed.replicas() > 0 && !feed.copied();
         countedByFeed = Math.max(countedByFeed, feed.replicas());
         Chain chain = log.chain();
         if (feed.chainVersion() > chain.version() && !vouchedFor && !isInDoubt()) {
@@ -92,17 +101,21 @@ final class RollCall {
 
     /** Draining gives up on a replica. */
     void drainChanged(String replica) {
-        attendance.drainChanged(replica, log.state().isDrained(replica));
+        boolean drained = log.state().isDrained(replica);
+        attendance.drainChanged(replica, drained);
+        if (drained) {
+            majority.accountFor(replica, false);
+        }
         reviewWitnesses();
     }
 
     /** Ends a doubt, if nobody is left to hear. */
     void advance() {
-        if (log.state().inDoubt() && adoptionsInFlight == 0 && feedHeard && missingOfAll() == 0) {
+        if (log.state().inDoubt() && adoptionsInFlight == 0 && isCounted() && missingOfAll() == 0) {
             Set<Hash> held = new HashSet<>();
             heldBy.values().forEach(held::addAll);
             vouchedFor = true;
-            witnesses.excuse();
+            trustRestart();
             adopt(LostHistory.presumeServed(log.chain(), held, policy.forkWindow()), false);
         }
     }
@@ -116,7 +129,7 @@ final class RollCall {
      * feed that was shown it would witness it to the next leader.
      */
     boolean admitsFeed() {
-        return !witnesses.areLacking() && !isInDoubt();
+        return !witnesses.areLacking() && majority.missing() == 0 && !isInDoubt();
     }
 
     /** Whether the log's tip may be granted and moved. */
@@ -131,7 +144,9 @@ final class RollCall {
 
     Unheard unheard() {
         if (log.state().inDoubt()) {
-            return new Unheard(missingOfAll(), Cause.DOUBT, attendance.names(Standing::mayKnowBetter), !feedHeard);
+            return new Unheard(missingOfAll(), Cause.DOUBT, attendance.names(Standing::mayKnowBetter), !isCounted());
+        } else if (majority.missing() > missingOfMost()) {
+            return new Unheard(majority.missing(), Cause.OUTAGE, majority.absent(), false);
         } else if (missingOfMost() > 0) {
             return new Unheard(missingOfMost(), Cause.OUTAGE, attendance.names(Standing.AWAITED::equals), false);
         } else if (witnesses.areLacking()) {
@@ -141,6 +156,18 @@ final class RollCall {
             return new Unheard(missingOfAll(), Cause.TIP_BEHIND, attendance.names(Standing::mayKnowBetter), false);
         }
         return new Unheard(0, Cause.OUTAGE, List.of(), false);
+    }
+
+    /** No restart of the coordinator can have cost the log anything. */
+    private void trustRestart() {
+        witnesses.excuse();
+        majority.excuse();
+    }
+
+    /** Whether the fleet's size is known. It may have grown with no replica in the log hearing of it. */
+    private boolean isCounted() {
+        return feedHeard
+                && (feedRemembers || policy.fleetSize() > 0 || log.chain().version() == 0);
     }
 
     private void reviewWitnesses() {
@@ -156,7 +183,7 @@ final class RollCall {
     }
 
     private int missingOfAll() {
-        int counted = Math.max(log.chain().replicas(), countedByFeed);
+        int counted = Math.max(policy.fleetSize(), Math.max(log.chain().replicas(), countedByFeed));
         return attendance.count(Standing::mayKnowBetter) + Math.max(0, counted - attendance.size());
     }
 

@@ -22,15 +22,13 @@ final class Witnesses {
 
     private final int minCopies;
     private final Replay log;
-    private boolean lacking;
+    private boolean lacking = true;
     private long oldestServable;
 
-    /** @param restart the last term that began with most coordinator nodes restarting; or 0 */
-    Witnesses(long restart, Policy policy, Replay log) {
+    Witnesses(Policy policy, Replay log) {
         this.minCopies = policy.minCopies();
         this.log = log;
-        lacking = restart > log.state().trustedIn();
-        oldestServable = lacking ? log.chain().headOrder() : 0;
+        oldestServable = log.chain().headOrder();
     }
 
     boolean areLacking() {

@@ -6,8 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tipfleet.chain.BlockInfo;
 import tipfleet.chain.Chain;
@@ -22,9 +24,16 @@ public final class ReplicatedState {
     /** Beyond this many gone replicas, those that left first are forgotten. */
     static final int MAX_GONE = 4_096;
 
+    /** One that has been gone for this many tips is taken to be retired, so that replacing hosts needs no drains. */
+    static final int RETIRED_AFTER_EPOCHS = 1_000;
+
     private final Map<String, RosterEntry> roster = new LinkedHashMap<>();
-    private final SequencedSet<String> gone = new LinkedHashSet<>();
+
+    /** The epoch in which each left, the earliest first. */
+    private final SequencedMap<String, Long> gone = new LinkedHashMap<>();
+
     private final Set<String> drained = new LinkedHashSet<>();
+    private Set<String> electorate;
     private long term;
     private Chain chain;
     private int fleetSize;
@@ -37,6 +46,7 @@ public final class ReplicatedState {
      * The state as a value.
      *
      * @param roster the least recently changed first
+     * @param goneSince by epoch. Releases before 0.4.0 kept none, which counts as 0
      * @param doubtEndedIn the last term in which every replica was heard
      * @param trustedIn the last term in which the tip reached the head or a doubt ended
      * @param tooDeepFork the last block refused as too deep a fork, if none has been registered since
@@ -46,12 +56,14 @@ public final class ReplicatedState {
             Chain chain,
             List<RosterEntry> roster,
             List<String> drained,
+            @Nullable Map<String, Long> goneSince,
             int fleetSize,
             boolean inDoubt,
             long doubtEndedIn,
             long trustedIn,
             @Nullable BlockInfo tooDeepFork) {
-        public static final Snapshot EMPTY = new Snapshot(0, Chain.EMPTY, List.of(), List.of(), 0, false, 0, 0, null);
+        public static final Snapshot EMPTY =
+                new Snapshot(0, Chain.EMPTY, List.of(), List.of(), Map.of(), 0, false, 0, 0, null);
     }
 
     public ReplicatedState(Snapshot snapshot) {
@@ -63,7 +75,10 @@ public final class ReplicatedState {
         tooDeepFork = snapshot.tooDeepFork();
         drained.addAll(snapshot.drained());
         snapshot.roster().forEach(this::put);
+        Map<String, Long> goneSince = Objects.requireNonNullElse(snapshot.goneSince(), Map.of());
+        gone.replaceAll((replica, _) -> goneSince.getOrDefault(replica, 0L));
         fleetSize = snapshot.fleetSize();
+        electorate = findElectorate();
     }
 
     public Snapshot snapshot() {
@@ -72,6 +87,7 @@ public final class ReplicatedState {
                 chain,
                 List.copyOf(roster.values()),
                 List.copyOf(drained),
+                new LinkedHashMap<>(gone),
                 fleetSize,
                 inDoubt,
                 doubtEndedIn,
@@ -80,7 +96,7 @@ public final class ReplicatedState {
     }
 
     public Outcome apply(Command command) {
-        return switch (command) {
+        Outcome outcome = switch (command) {
             case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> begin(begin));
             case Command.RegisterBlock register -> register(register);
             case Command.MoveTip move -> isCurrent(move) ? advance(move.move()) : new Outcome.Ignored();
@@ -89,6 +105,8 @@ public final class ReplicatedState {
                 applyIf(batch.term() == term, () -> batch.changes().forEach(change -> put(change.entry())));
             case Command.Drain drain -> applyIf(mayApply(drain), () -> drain(drain));
         };
+        electorate = findElectorate();
+        return outcome;
     }
 
     /** The newest term that has begun. */
@@ -107,6 +125,11 @@ public final class ReplicatedState {
     /** The most replicas that have been present at once since the tip last moved. An outage does not lower it. */
     public int fleetSize() {
         return fleetSize;
+    }
+
+    /** The replicas of which a quorum must know of each tip: those that are neither drained nor long gone. */
+    public Set<String> electorate() {
+        return electorate;
     }
 
     /** Whether there is a sign that this log has lost commits, and not every replica has been heard since. */
@@ -181,12 +204,23 @@ public final class ReplicatedState {
         roster.remove(entry.id());
         roster.put(entry.id(), entry);
         gone.remove(entry.id());
-        if (entry.state() == ReplicaState.GONE && gone.add(entry.id()) && gone.size() > MAX_GONE) {
-            String forgotten = gone.removeFirst();
+        if (entry.state() == ReplicaState.GONE) {
+            gone.put(entry.id(), chain.epoch());
+        }
+        if (gone.size() > MAX_GONE) {
+            String forgotten = gone.pollFirstEntry().getKey();
             roster.remove(forgotten);
             drained.remove(forgotten);
         }
         fleetSize = Math.max(fleetSize, roster.size() - gone.size());
+    }
+
+    private Set<String> findElectorate() {
+        long epoch = chain.epoch();
+        return roster.keySet().stream()
+                .filter(replica -> !drained.contains(replica))
+                .filter(replica -> epoch - gone.getOrDefault(replica, epoch) < RETIRED_AFTER_EPOCHS)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** A log that is in doubt may have lost the replica's joining. */

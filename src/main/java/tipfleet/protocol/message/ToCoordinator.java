@@ -17,6 +17,7 @@ public sealed interface ToCoordinator {
      * @param sentAt on the replica's clock
      * @param heardStamp the newest stamp heard in this term, which proves that the replica can hear
      * @param acknowledged the sequence of the newest grant applied in this term, or 0
+     * @param storedHead the order of the head of the chain on its disk; or 0
      * @param holdings null while it cannot vouch for its store
      * @param trouble what keeps it from importing, for the operator
      * @param hello sent until the leader has answered
@@ -31,6 +32,7 @@ public sealed interface ToCoordinator {
             long heardStamp,
             long acknowledged,
             long chainVersion,
+            long storedHead,
             @Nullable Holdings holdings,
             @Nullable String trouble,
             @Nullable Hello hello,

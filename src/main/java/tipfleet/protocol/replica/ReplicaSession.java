@@ -64,6 +64,7 @@ public final class ReplicaSession {
     private long tipOrder;
 
     private Chain newestHeard;
+    private long storedHead;
     private ReplicaState state = ReplicaState.CATCHING_UP;
     private @Nullable Holdings holdings;
     private @Nullable String trouble;
@@ -86,6 +87,7 @@ public final class ReplicaSession {
         this.readMode = readMode;
         this.incarnation = incarnation;
         this.newestHeard = newestHeard;
+        this.storedHead = newestHeard.headOrder();
         this.effects = effects;
         this.reads = new Reads(readMode);
     }
@@ -123,6 +125,14 @@ public final class ReplicaSession {
             holdings = held;
             nextRenewalAt = news ? now : nextRenewalAt;
         }
+        tick(now);
+    }
+
+    /** A chain that was given to {@link SessionEffects#remember} is durable. One that serves tells by its holdings. */
+    public void chainStored(Chain stored, long now) {
+        boolean news = stored.headOrder() != storedHead && state != ReplicaState.SERVING;
+        storedHead = stored.headOrder();
+        nextRenewalAt = news ? now : nextRenewalAt;
         tick(now);
     }
 
@@ -236,6 +246,7 @@ public final class ReplicaSession {
                         to.heardStamp(),
                         to.lastGrant(),
                         chain.version(),
+                        distrust ? 0 : storedHead,
                         distrust ? null : holdings,
                         distrust
                                 ? "it has seen epoch " + newestHeard.epoch() + ", which this coordinator lacks"

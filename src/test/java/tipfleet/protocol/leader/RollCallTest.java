@@ -104,7 +104,7 @@ class RollCallTest implements Effects {
     private void elect(long doubt) {
         coordinator.elected(TERM, doubt, 0, 0);
         commitProposals();
-        coordinator.fromFeed(_ -> {}, new FromFeed.Subscribe(peer("feed"), 3, 1));
+        coordinator.fromFeed(_ -> {}, new FromFeed.Subscribe(peer("feed"), 3, 1, false));
     }
 
     private void hear(String replica, boolean inContact, Chain newer) {
@@ -112,7 +112,7 @@ class RollCallTest implements Effects {
                 new ToCoordinator.Memory(Chain.EMPTY.mark(), inContact, inContact, false, newer, List.of());
         ToCoordinator.Hello hello = new ToCoordinator.Hello(peer(replica), ReadMode.CONFIRM, memory);
         coordinator.fromReplica(
-                sent::add, new ToCoordinator.Renewal(replica, 1, TERM, 1, 0, 0, 0, 0, null, null, hello, false), 0);
+                sent::add, new ToCoordinator.Renewal(replica, 1, TERM, 1, 0, 0, 0, 0, 0, null, null, hello, false), 0);
         commitProposals();
     }
 
