@@ -124,7 +124,7 @@ final class Alarms {
     private static String explain(FleetStatus.Wait wait) {
         return switch (wait) {
             case NOTHING, HANDOVER -> "the next tip is being agreed";
-            case QUORUM -> "most replicas are gone. Start them, or `tipfleet drain` those that are gone for good";
+            case MOST_GONE -> "most replicas are gone. Start them, or `tipfleet drain` those that are gone for good";
             case COPIES -> "too few replicas hold the next block for it to be durable";
             case MOST_REPLICAS -> "most replicas lack the next block";
             case STRAGGLERS -> "some replicas lack the next block";

@@ -70,10 +70,10 @@ public record FleetStatus(
     public enum Wait {
         /** The tip is the head. */
         NOTHING,
-        /** Most replicas are gone, so those that return could not tell of a tip that the log has lost. */
-        QUORUM,
         /** Too few replicas hold the next block for it to be durable. */
         COPIES,
+        /** Most replicas are gone, and could not tell a later leader of a tip that the rest had made. */
+        MOST_GONE,
         /** More than half lack the next block, so the fault is shared and nobody is benched. */
         MOST_REPLICAS,
         /** Those who lack the next block are still within their grace. */
