@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.chain.BlockInfo;
+import tipfleet.chain.Chain;
 import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.leader.FleetStatus.Unheard;
 import tipfleet.protocol.leader.FleetStatus.Unheard.Cause;
@@ -84,6 +85,29 @@ class QuorumTest {
                 .isEqualTo(new Unheard(1, Cause.OUTAGE, List.of("replica-3", "replica-4", "replica-5"), false));
         faults.drain(world.replicas.getLast());
         assertTipFollows();
+    }
+
+    @Test
+    void replicasThatOnlyTheFleetsSizeCountsDoNotStandInForTheElectorate() {
+        Setup setup = Setup.of(5, ReadMode.LEASE);
+        world = World.serving(setup.with(setup.policy().withFleet(0.5, 5)), 1);
+        faults = new Faults(world);
+        world.replicas.subList(3, 5).forEach(faults::drain);
+        world.publish(1);
+        int snapshot = world.raft.log.size();
+        Chain atSnapshot = world.raft.chain();
+        List<Runnable> ignorant = faults.killReplicas(2, 5);
+        assertTipFollows();
+        faults.killReplicas(0, 2);
+
+        world.ledger.rollBackTo(atSnapshot);
+        faults.restoreCoordinators(snapshot, false);
+        ignorant.forEach(Runnable::run);
+        world.scheduler.runFor(15 * SECOND);
+
+        assertThat(world.replicas).noneMatch(ReplicaHost::isReady);
+        assertThat(world.status().leading().unheard())
+                .isEqualTo(new Unheard(1, Cause.OUTAGE, List.of("replica-0", "replica-1"), false));
     }
 
     @Test

@@ -12,20 +12,24 @@ import tipfleet.protocol.log.ReplicatedState;
  * until the replicas that it has not heard are too few to have been one.
  */
 final class Majority {
-    private final Set<String> known = new HashSet<>();
-    private final Set<String> unheard = new TreeSet<>();
-    private final int quorum;
+    private final Policy policy;
+    private final Set<String> known;
+    private final Set<String> unheard;
 
-    /** Those that the operator counts and the log does not. */
+    /** Those that the operator counts and the log does not. Each may have joined the electorate, or not. */
     private int unnamed;
 
     private int blank;
 
+    /** The electorate, if all of the unnamed that have not spoken for themselves had joined it and been in the quorum. */
+    private int electorate;
+
     Majority(Policy policy, ReplicatedState state) {
-        known.addAll(state.electorate());
-        unheard.addAll(known);
+        this.policy = policy;
+        known = new HashSet<>(state.electorate());
+        unheard = new TreeSet<>(known);
         unnamed = Math.max(0, policy.fleetSize() - known.size());
-        quorum = Math.max(policy.minCopies(), policy.quorumOf(known.size() + unnamed));
+        electorate = known.size() + unnamed;
         if (policy.minShare() == 0 || state.chain().version() == 0) {
             excuse();
         }
@@ -35,6 +39,7 @@ final class Majority {
     void accountFor(String replica, boolean isBlank) {
         boolean wasUnnamed = known.add(replica) && unnamed > 0;
         unnamed -= wasUnnamed ? 1 : 0;
+        electorate -= wasUnnamed && !isBlank ? 1 : 0;
         blank += (unheard.remove(replica) || wasUnnamed) && isBlank ? 1 : 0;
     }
 
@@ -44,9 +49,10 @@ final class Majority {
         unnamed = 0;
     }
 
-    /** How many more replicas must be heard or drained. It never rises. */
+    /** At least how many more replicas must be heard or drained. It never rises. */
     int missing() {
         int absent = unheard.size() + unnamed;
+        int quorum = Math.max(policy.minCopies(), policy.quorumOf(electorate));
         return Math.clamp(absent + blank - (quorum - 1), 0, absent);
     }
 
