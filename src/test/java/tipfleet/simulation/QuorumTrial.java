@@ -1,5 +1,7 @@
 package tipfleet.simulation;
 
+import static tipfleet.protocol.Timing.SECOND;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,7 +11,7 @@ import tipfleet.protocol.ReadMode;
 
 /**
  * Volumes go back with no witness: the coordinator's and the feed's, to one moment, at which blocks may be waiting. Any
- * replicas may have left or joined since, and those that know least start first. Some come back wiped.
+ * replicas may have been drained before, or have left or joined since, and those that know least start first. Some come back wiped.
  */
 class QuorumTrial implements Trial {
     @Override
@@ -20,8 +22,10 @@ class QuorumTrial implements Trial {
     private static void run(Scheduler scheduler) {
         int size = scheduler.random.nextInt(3, 9);
         int founders = scheduler.chance(0.7) ? size : scheduler.random.nextInt(2, size);
+        boolean drains = scheduler.chance(0.3);
         Setup setup = Setup.of(size, scheduler.pick(List.of(ReadMode.values())));
-        World world = new World(setup.with(setup.policy().withFleet(0.5, founders < size ? size : 0)), scheduler);
+        World world =
+                new World(setup.with(setup.policy().withFleet(0.5, founders < size || drains ? size : 0)), scheduler);
         Faults faults = new Faults(world);
         List<ReplicaHost> order = new ArrayList<>(world.replicas);
         List<Runnable> joins = order.stream().skip(founders).map(faults::kill).toList();
@@ -31,6 +35,11 @@ class QuorumTrial implements Trial {
             Collections.shuffle(order.subList(0, founders), scheduler.random);
         }
         List<ReplicaHost> away = order.subList(0, scheduler.random.nextInt(Math.min(founders, size - 2) + 1));
+        List<Runnable> undrains = away.stream()
+                .filter(_ -> drains && scheduler.chance(0.6))
+                .map(faults::drain)
+                .toList();
+        scheduler.runFor(SECOND);
         away.forEach(faults::kill);
         if (scheduler.chance(0.3)) {
             world.ledger.extend();
@@ -53,6 +62,7 @@ class QuorumTrial implements Trial {
         world.raft.forgetAfter(snapshot, false);
         world.ledger.rollBackTo(atSnapshot);
         world.promises.logWasLost();
+        undrains.forEach(undo -> scheduler.after(45 * SECOND, undo));
         world.startAfterPowerCut(order);
     }
 }

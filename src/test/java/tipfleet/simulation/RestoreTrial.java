@@ -26,8 +26,20 @@ class RestoreTrial implements Trial {
         }
     }
 
+    /** With the default quorum, and the fleet's true size. */
+    static final class AsDeployed extends RestoreTrial {
+        @Override
+        Policy policy(Policy defaults, Setup setup) {
+            return defaults.withFleet(defaults.minShare(), setup.replicas());
+        }
+    }
+
     boolean disksShowIt() {
         return true;
+    }
+
+    Policy policy(Policy defaults, Setup setup) {
+        return defaults.withFleet(0, 1);
     }
 
     @Override
@@ -44,9 +56,7 @@ class RestoreTrial implements Trial {
             this.scheduler = scheduler;
             Setup setup = Setup.of(scheduler.random.nextInt(3, 7), scheduler.pick(List.of(ReadMode.values())));
             world = new World(
-                    setup.with(
-                            Policy.of(2, scheduler.pick(List.of(2, 4, 16)), 64).withFleet(0, 1)),
-                    scheduler);
+                    setup.with(policy(Policy.of(2, scheduler.pick(List.of(2, 4, 16)), 64), setup)), scheduler);
             faults = new Faults(world);
         }
 

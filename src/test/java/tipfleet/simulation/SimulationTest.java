@@ -46,6 +46,7 @@ class SimulationTest {
     @Test
     void noRestoreFromABackupMovesTheTipBack() {
         assertThat(new RestoreTrial().failures(1_000)).isEmpty();
+        assertThat(new RestoreTrial.AsDeployed().failures(1_000)).isEmpty();
     }
 
     @Test
