@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import tipfleet.control.AdminClient;
 import tipfleet.fleet.FleetSettings;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
@@ -64,12 +65,16 @@ public final class Bench {
                             new FeedDestination(api, fleet.feed().url()),
                             Publisher.ENDLESS,
                             log)) {
-                return measure(fleet, publisher);
+                List<URI> coordinators = fleet.nodes(Role.COORDINATOR).stream()
+                        .map(LocalNode::url)
+                        .toList();
+                return measure(fleet, publisher, new AdminClient(api, coordinators));
             }
         }
     }
 
-    private boolean measure(LocalFleet fleet, Publisher publisher) throws IOException, InterruptedException {
+    private boolean measure(LocalFleet fleet, Publisher publisher, AdminClient admin)
+            throws IOException, InterruptedException {
         List<LocalNode> replicas = fleet.nodes(Role.REPLICA);
         List<URI> urls = replicas.stream().map(LocalNode::url).toList();
         try (var ledger = FollowedLedger.of(urls, wholeTime())) {
@@ -79,7 +84,7 @@ public final class Bench {
             out.print(ReportText.of(report));
             boolean nodesLasted = reportDeadNodes(fleet);
             OptionalLong oneCore = settings.search().steps() > 0 && nodesLasted
-                    ? OptionalLong.of(new OneCorePhase(settings, meter, ledger, out).run(replicas))
+                    ? OptionalLong.of(new OneCorePhase(settings, meter, ledger, out).run(replicas, admin))
                     : OptionalLong.empty();
             if (publisher.finished().isDone()) {
                 publisher.await();

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import tipfleet.control.AdminClient;
 import tipfleet.fleet.LocalNode;
 import tipfleet.load.FollowedLedger;
 import tipfleet.node.Folders;
@@ -44,12 +45,13 @@ final class OneCorePhase {
         return search.steps() == 0 ? Duration.ZERO : step.multipliedBy(search.steps() + WARM_UP_STEPS);
     }
 
-    /** Returns requests a second. The replicas beyond the first two are stopped, and their data deleted. */
-    long run(List<LocalNode> replicas) throws IOException, InterruptedException {
+    /** Returns requests a second. The replicas beyond the first two are drained and stopped, and their data deleted. */
+    long run(List<LocalNode> replicas, AdminClient admin) throws IOException, InterruptedException {
         BenchSettings.Search search = settings.search();
         LocalNode pinned = replicas.getFirst();
         out.printf("Restarting %s on core %d alone%n", pinned, search.core());
         for (LocalNode spare : replicas.stream().skip(REPLICAS).toList()) {
+            admin.setDrained(spare.id(), true);
             spare.stop();
             Folders.delete(spare.data());
         }

@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 /** P2 and P5 when every coordinator node comes back from a backup, and the replicas that start first know no better. */
 @InBothReadModes
 class BackupsIT {
-    private static final Map<String, String> ANY_TWO_CARRY_ON = Map.of("TIPFLEET_MIN_SHARE", "0");
+    private static final String ANY_TWO_CARRY_ON = "--min-share=0";
     private static final List<String> TWO = List.of("replica-0", "replica-1");
     private static final List<String> THREE = List.of("replica-2", "replica-3", "replica-4");
 
@@ -34,12 +34,17 @@ class BackupsIT {
 
     private UpFleet fleet;
     private List<String> coordinators;
+    private String[] coordinatorOptions;
     private Block first;
 
-    private void start(Map<String, String> settings) throws IOException {
-        fleet = new UpFleet(
-                settings, directory.resolve("fleet"), "--replicas", 5, "--ledger", "none", "--tip-read", mode);
+    private void start(String... options) throws IOException {
+        fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 5, "--ledger", "none", "--tip-read", mode);
         coordinators = fleet.ids("coordinator");
+        coordinatorOptions = options;
+        if (options.length > 0) {
+            coordinators.forEach(fleet::kill);
+            restart(coordinators);
+        }
         first = ledger.first(0);
         fleet.publishAndAwaitTip(first);
         assertServe(fleet.ids("replica"), first);
@@ -52,7 +57,7 @@ class BackupsIT {
 
     @Test
     void byDefaultTwoOfFiveCarryOnOnlyAtTheOperatorsWord() throws Exception {
-        start(Map.of());
+        start();
         THREE.forEach(fleet::kill);
         Block next = ledger.after(first, 3);
         fleet.publish(next);
@@ -67,7 +72,7 @@ class BackupsIT {
 
     @Test
     void theSizeThatUpGivesStandsInForAFeedFromTheSameBackup() throws Exception {
-        start(Map.of());
+        start();
         backUp(coordinators);
         backUp(List.of(fleet.feed()));
         TWO.forEach(fleet::kill);
@@ -222,7 +227,7 @@ class BackupsIT {
 
     private void restart(List<String> nodes) throws IOException {
         for (String node : nodes) {
-            fleet.restart(node);
+            fleet.restart(node, coordinators.contains(node) ? coordinatorOptions : new String[0]);
         }
     }
 

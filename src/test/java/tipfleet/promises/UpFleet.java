@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tipfleet.fleet.FreePorts;
 import tools.jackson.databind.JsonNode;
 
@@ -24,7 +25,6 @@ import tools.jackson.databind.JsonNode;
 final class UpFleet implements AutoCloseable {
     private static final int PORTS = 40;
 
-    private final Map<String, String> environment;
     private final Path directory;
     private final List<Object> command = new ArrayList<>();
     private final Map<String, ProcessHandle> processes = new HashMap<>();
@@ -32,12 +32,6 @@ final class UpFleet implements AutoCloseable {
     private JsonNode file;
 
     UpFleet(Path directory, Object... options) throws IOException {
-        this(Map.of(), directory, options);
-    }
-
-    /** @param environment for every node, also when it restarts */
-    UpFleet(Map<String, String> environment, Path directory, Object... options) throws IOException {
-        this.environment = environment;
         this.directory = directory;
         command.addAll(List.of("up", "--dir", directory, "--base-port", FreePorts.findRange(PORTS)));
         command.addAll(List.of(options));
@@ -49,7 +43,7 @@ final class UpFleet implements AutoCloseable {
         Path fleetFile = directory.resolve("fleet.json");
         Path output = directory.resolveSibling(directory.getFileName() + ".out");
         Files.deleteIfExists(fleetFile);
-        up = forNodes(Launcher.command(command.toArray()))
+        up = Launcher.startingQuickly(Launcher.command(command.toArray()))
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
@@ -215,22 +209,16 @@ final class UpFleet implements AutoCloseable {
     }
 
     /** Runs the node's {@code command}, from a folder that has nothing to do with the fleet. */
-    void restart(String id) throws IOException {
-        Process process = forNodes(new ProcessBuilder(node(id).path("command")
-                        .valueStream()
-                        .map(JsonNode::asString)
-                        .toList()))
+    void restart(String id, String... moreOptions) throws IOException {
+        Stream<String> command = node(id).path("command").valueStream().map(JsonNode::asString);
+        Process process = Launcher.startingQuickly(new ProcessBuilder(
+                        Stream.concat(command, Stream.of(moreOptions)).toList()))
                 .directory(new File("/"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         directory.resolveSibling(id + ".restarted.log").toFile()))
                 .start();
         processes.put(id, process.toHandle());
-    }
-
-    private ProcessBuilder forNodes(ProcessBuilder builder) {
-        builder.environment().putAll(environment);
-        return Launcher.startingQuickly(builder);
     }
 
     void wipe(String id) throws IOException, InterruptedException {
