@@ -35,7 +35,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--min-share",
             paramLabel = "SHARE",
             description =
-                    "The tip waits while a smaller share of the replicas is live, not counting the drained and the long gone. Below 0.5, a rollback of the"
+                    "The tip waits while a smaller share of the replicas is live, not counting the drained and the long gone. From 0 to 0.5; below 0.5, a rollback of the"
                             + " coordinator's and the feed's volumes can move it back.")
     private double minShare = Policy.DEFAULT.minShare();
 

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tipfleet.balance.ReplicaAddress;
 import tipfleet.control.AdminClient;
+import tipfleet.control.FleetView;
 import tipfleet.fleet.LocalFleet;
 import tipfleet.fleet.LocalNode;
 import tipfleet.fleet.Role;
@@ -42,7 +43,10 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--dir", defaultValue = "fleet", description = "The fleet's folder.")
     private Path dir;
 
-    @Option(names = "--replicas", paramLabel = "N", description = "Default: 5.")
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Default: 5. Resuming with fewer drains the rest, and with more undoes that.")
     private @Nullable Integer replicas;
 
     @Option(names = "--coordinators", paramLabel = "N", description = "1, 3 or 5. Default: 3.")
@@ -79,6 +83,7 @@ final class UpCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         UpSettings settings = settings();
         LedgerSettings synthetic = settings.synthetic();
+        int replicasBefore = (UpSettings.savedIn(dir) ? UpSettings.read(dir) : settings).replicas();
         // The signal handler is there before any node starts, so that a signal during the start leaves none behind.
         try (Resources open = new Resources();
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
@@ -101,7 +106,7 @@ final class UpCommand implements Callable<Integer> {
             publisher.ifPresent(UpCommand::reportEnd);
             // Closed first, so that stopping the fleet is not reported as a fault.
             open.add(() -> stopping = true);
-            watch(admin);
+            watch(admin, new Resizing(replicasBefore, settings.replicas()));
             return 0;
         }
     }
@@ -173,12 +178,14 @@ final class UpCommand implements Callable<Integer> {
                         "The ledger has stopped" + (failure == null ? "." : ": " + failure.getMessage())));
     }
 
-    private void watch(AdminClient admin) throws InterruptedException {
+    private void watch(AdminClient admin, Resizing resizing) throws InterruptedException {
         TipTicker ticker = new TipTicker();
         boolean reachable = true;
         while (!Thread.interrupted()) {
             try {
-                ticker.lines(admin.fleet()).forEach(System.out::println);
+                FleetView view = admin.fleet();
+                resizing.advance(view, admin);
+                ticker.lines(view).forEach(System.out::println);
                 reachable = true;
             } catch (IOException | ApiException e) {
                 if (reachable && !stopping) {

@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tipfleet.chain.BlockInfo;
 import tipfleet.control.FleetView.Alarm;
 import tipfleet.coordinator.CoordinatorHost.Observation;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.raft.MemberStatus;
 import tipfleet.raft.RaftMember;
@@ -22,7 +24,7 @@ final class Alarms {
 
     private Alarms() {}
 
-    static List<Alarm> of(Observation seen, RaftMember member) {
+    static List<Alarm> of(Observation seen, RaftMember member, int fleetSize) {
         List<String> awaited = member.awaited();
         List<Alarm> alarms = new ArrayList<>();
         if (!awaited.isEmpty()) {
@@ -50,6 +52,7 @@ final class Alarms {
         if (leading != null) {
             alarms.addAll(waits(leading, !seen.peers().feeds().isEmpty()));
         }
+        misfit(seen.status(), fleetSize).ifPresent(alarms::add);
         List<FleetStatus.Replica> troubled = seen.status().replicas().stream()
                 .filter(replica -> replica.trouble() != null)
                 .toList();
@@ -63,6 +66,29 @@ final class Alarms {
         return alarms;
     }
 
+    /** The setting matters only after a restart or a restore, which is too late to learn that it is out of date. */
+    private static Optional<Alarm> misfit(FleetStatus status, int fleetSize) {
+        long live = status.replicas().stream()
+                .filter(replica -> !replica.drained() && replica.state() != ReplicaState.GONE)
+                .count();
+        long undrained =
+                status.replicas().stream().filter(replica -> !replica.drained()).count();
+        boolean tooLow = live > fleetSize;
+        boolean tooHigh = fleetSize > 2 && 2 * undrained <= fleetSize;
+        if (fleetSize == 0 || status.chain().tip() == null || !(tooLow || tooHigh)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Alarm(
+                "fleet_size",
+                "--fleet-size is %d, but %d replicas are not drained, so %s. If the fleet has changed for good, restart the coordinator nodes in turn with its new size"
+                        .formatted(
+                                fleetSize,
+                                tooLow ? live : undrained,
+                                tooLow
+                                        ? "a restore could lose tips"
+                                        : "a restart of most coordinator nodes would stop all queries")));
+    }
+
     /** During a roll call the tip cannot move and the feed is not let in, so neither is worth an alarm of its own. */
     private static List<Alarm> waits(FleetStatus.Leading leading, boolean feedConnected) {
         List<Alarm> alarms = new ArrayList<>();
@@ -73,7 +99,7 @@ final class Alarms {
             alarms.add(new Alarm(
                     "feed_unheard",
                     "waiting for the feed: the log may be from a backup, and the feed may know of replicas that have"
-                            + " joined since. Start it. If its folder is lost or a copy, also restart the coordinator nodes"
+                            + " joined since. If it is down, start it. If it runs, its folder is empty or a copy: restart the coordinator nodes"
                             + " with --fleet-size, the number of replicas that the fleet has"));
         }
         if (!alarms.isEmpty()) {
@@ -104,7 +130,8 @@ final class Alarms {
             who.add(absent.size() - MAX_NAMED + " more that are listed as gone");
         }
         if (unheard.count() > absent.size()) {
-            who.add(unheard.count() - absent.size() + " that the log does not count");
+            who.add(unheard.count() - absent.size()
+                    + " that the log has lost, or that only --fleet-size counts (lower that if the fleet has shrunk)");
         }
         String why = switch (unheard.cause()) {
             case OUTAGE -> "";
@@ -124,7 +151,8 @@ final class Alarms {
     private static String explain(FleetStatus.Wait wait) {
         return switch (wait) {
             case NOTHING, HANDOVER -> "the next tip is being agreed";
-            case MOST_GONE -> "most replicas are gone. Start them, or `tipfleet drain` those that are gone for good";
+            case ABSENT_REPLICAS ->
+                "most replicas are gone. Start them, or `tipfleet drain` those that are gone for good";
             case COPIES -> "too few replicas hold the next block for it to be durable";
             case MOST_REPLICAS -> "most replicas lack the next block";
             case STRAGGLERS -> "some replicas lack the next block";

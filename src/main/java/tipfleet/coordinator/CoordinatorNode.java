@@ -88,7 +88,8 @@ public final class CoordinatorNode implements AutoCloseable {
         moves.onChange(links::announceMoves);
 
         ApiClient api = resources.add(network.apiClient());
-        FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api);
+        FleetReporter reporter = new FleetReporter(
+                settings.id(), host, moves.book(), api, settings.policy().fleetSize());
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, traffic);
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));

@@ -35,14 +35,16 @@ final class FleetReporter {
     private final RaftMember member;
     private final AddressBook book;
     private final ApiClient api;
+    private final int fleetSize;
     private @Nullable Observation latest;
 
-    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api) {
+    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api, int fleetSize) {
         this.self = self;
         this.host = host;
         this.member = host.member();
         this.book = book;
         this.api = api;
+        this.fleetSize = fleetSize;
     }
 
     synchronized Observation observe() {
@@ -69,7 +71,7 @@ final class FleetReporter {
                         .filter(FleetStatus.Replica::holdsTipBack)
                         .map(FleetStatus.Replica::id)
                         .toList(),
-                Alarms.of(seen, member),
+                Alarms.of(seen, member, fleetSize),
                 members(),
                 seen.peers().feeds().stream()
                         .findFirst()

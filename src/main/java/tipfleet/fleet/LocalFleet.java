@@ -206,7 +206,7 @@ public final class LocalFleet implements AutoCloseable {
                 lock.resolve(id + ".log"));
     }
 
-    private static String id(Role role, int index) {
+    public static String id(Role role, int index) {
         return role + "-" + index;
     }
 

@@ -71,6 +71,30 @@ class BackupsIT {
     }
 
     @Test
+    void drainingMostReplicasShowsThatTheFleetsSizeIsOutOfDate() throws Exception {
+        start();
+        assertThat(fleet.run("drain", THREE.get(0), THREE.get(1)).status()).isZero();
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").isEmpty());
+
+        assertThat(fleet.run("drain", THREE.get(2)).status()).isZero();
+
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").toString().contains("--fleet-size is 5, but 2"));
+    }
+
+    @Test
+    void upResumesWithAMinorityOfItsReplicasAndThenWithAllAgain() throws Exception {
+        start();
+        Block tip = first;
+        for (int replicas : List.of(2, 5)) {
+            fleet.stop();
+            fleet.upWithReplicas(replicas);
+
+            assertServe(fleet.ids("replica"), tip);
+            tip = fleet.publishBranch(ledger, tip, 1);
+        }
+    }
+
+    @Test
     void theSizeThatUpGivesStandsInForAFeedFromTheSameBackup() throws Exception {
         start();
         backUp(coordinators);

@@ -57,6 +57,11 @@ final class UpFleet implements AutoCloseable {
         }
     }
 
+    void upWithReplicas(int count) throws IOException {
+        command.set(command.indexOf("--replicas") + 1, count);
+        up();
+    }
+
     Path directory() {
         return directory;
     }

@@ -36,7 +36,7 @@ class QuorumTest {
 
         world.publish(5);
         assertThat(world.raft.chain().tip().block()).isEqualTo(tip);
-        assertThat(world.status().leading().waitingFor()).isEqualTo(Wait.MOST_GONE);
+        assertThat(world.status().leading().waitingFor()).isEqualTo(Wait.ABSENT_REPLICAS);
         assertThat(world.replicas.subList(3, 5)).allMatch(ReplicaHost::isReady);
 
         faults.drain(world.replicas.getFirst());

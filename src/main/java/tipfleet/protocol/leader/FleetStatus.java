@@ -73,7 +73,7 @@ public record FleetStatus(
         /** Too few replicas hold the next block for it to be durable. */
         COPIES,
         /** Most replicas are gone, and could not tell a later leader of a tip that the rest had made. */
-        MOST_GONE,
+        ABSENT_REPLICAS,
         /** More than half lack the next block, so the fault is shared and nobody is benched. */
         MOST_REPLICAS,
         /** Those who lack the next block are still within their grace. */

@@ -275,7 +275,7 @@ final class Leader {
         } else if (fleet.census().copied() <= log.tipOrder()) {
             return Wait.COPIES;
         } else if (fleet.census().mostAreGone()) {
-            return Wait.MOST_GONE;
+            return Wait.ABSENT_REPLICAS;
         }
         return fleet.census().heldByHalf() <= log.tipOrder() ? Wait.MOST_REPLICAS : Wait.STRAGGLERS;
     }

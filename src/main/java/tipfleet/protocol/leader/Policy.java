@@ -30,7 +30,7 @@ public record Policy(
 
     public Policy {
         require(minCopies >= 1, "the minimum number of copies must be at least 1");
-        require(minShare >= 0 && minShare <= 0.5, "the minimum share of the fleet must be 0 to 0.5");
+        require(minShare >= 0 && minShare <= 0.5, "the minimum share of the fleet must be 0 to 0.5, not " + minShare);
         require(fleetSize >= 0, "the size of the fleet must not be negative");
         require(forkWindow >= 1 && forkWindow <= MAX_WINDOW, "the fork window must be 1 to " + MAX_WINDOW + " blocks");
         require(maxAhead >= 1 && maxAhead <= MAX_WINDOW, "the limit ahead of the tip must be 1 to " + MAX_WINDOW);
