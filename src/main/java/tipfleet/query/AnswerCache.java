@@ -18,6 +18,9 @@ final class AnswerCache {
     private static final int MAX_ENTRIES = 8192;
     private static final int REMEMBERED_MISSES = 4096;
 
+    /** Room is given back this seldom, since growing again copies the bodies on the event loop. */
+    static final int TIPS_PER_SHRINK = 64;
+
     private record Entry(Status status, int offset, int length) {}
 
     private final Map<Route.Query, Entry> entries = new HashMap<>();
@@ -27,6 +30,8 @@ final class AnswerCache {
     private final int[] missed = new int[REMEMBERED_MISSES];
 
     private @Nullable Tip tip;
+    private long tips;
+    private int recentPeakBytes;
 
     /** The body is valid until the next call of either method. */
     @Nullable
@@ -34,6 +39,9 @@ final class AnswerCache {
         if (!at.equals(tip)) {
             tip = at;
             clear();
+            if (++tips % TIPS_PER_SHRINK == 0) {
+                shrink();
+            }
         }
         Entry entry = entries.get(query);
         return entry == null ? null : new Answer(entry.status(), bodies.nioBuffer(entry.offset(), entry.length()));
@@ -59,7 +67,20 @@ final class AnswerCache {
         bodies.release();
     }
 
+    int capacityBytes() {
+        return bodies.capacity();
+    }
+
+    /** A tip that stood still for long gathers far more answers than most. */
+    private void shrink() {
+        if (recentPeakBytes < bodies.capacity() / 2) {
+            bodies.capacity(recentPeakBytes);
+        }
+        recentPeakBytes = 0;
+    }
+
     private void clear() {
+        recentPeakBytes = Math.max(recentPeakBytes, bodies.writerIndex());
         entries.clear();
         bodies.clear();
     }
