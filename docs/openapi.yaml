@@ -629,7 +629,11 @@ components:
           description: The tree of blocks that are not settled yet, oldest first.
           type: array
           items: {type: object, required: [height, hash, parent, sizeBytes, onTipChain, onHeadChain]}
-        waitingFor: {type: [string, 'null'], description: Why the tip is not moving at this moment.}
+        waitingFor:
+          type: [string, 'null']
+          description: >-
+            Why the tip is not moving at this moment: nothing, copies, absent_replicas, most_replicas, stragglers,
+            rest_of_fork or handover.
         holdingBack: {type: array, items: {type: string}, description: The serving replicas that lack the next block.}
         alarms: {type: array, items: {$ref: '#/components/schemas/Error'}}
         coordinators: {type: array, items: {type: object, required: [id, url, role, term, logIndex]}}

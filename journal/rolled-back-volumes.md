@@ -13,7 +13,7 @@ replicas died, and one of the two histories must lose something: either a minori
 
 | Option | Verdict |
 | --- | --- |
-| A tip needs most of the fleet | The fleet would have to mean every replica ever known, or it could shrink in steps. One that is scaled down without drains would freeze. Not built. |
+| A tip needs most of the fleet | The fleet would have to mean every replica ever known, or it could shrink in steps. One that is scaled down without drains would freeze. Not built then, and the first reason was wrong: see [quorum-of-replicas.md](quorum-of-replicas.md). |
 | Wait for every replica after each restart of most coordinator nodes | The safest. At 400 replicas one is always dead, so each power loss would need an operator. Not built. |
 | Wait for the feed whenever no replica was in contact just now | Losing a zone with the feed and the leader in it, and then a slow election, would stop all reads. Not built. |
 | The same, with a time limit | A late feed lets the older tip through. Not built. |
@@ -48,7 +48,7 @@ answers. Once bytes waited for that write, the allowance had become needless for
 - Each block waits for one more small durable write before it spreads. Median tip lag on one machine was 251, 297 and 167 ms before, and 321, 166 and 169 after,
   so the cost is lost in the noise.
 
-A feed whose volume goes back to the same moment as the coordinator's agrees with it, and nothing can show that. The promises say so.
+A feed whose volume goes back to the same moment as the coordinator's agrees with it, and we believed that nothing could show that. [A quorum of replicas](quorum-of-replicas.md) can.
 
 ## Evidence
 
