@@ -142,3 +142,38 @@ that many files for long.
 
 The pauses were longer than we guessed: 99 to 148 ms, every 90 s, at 20,000 requests/s over a long history. One is over 1% of a 10 s window, so it sets that window's p99
 for a client with no gateway. Removing the garbage would be better than collecting it.
+
+## Removing that garbage
+
+A second source turned up in reading: the 32,768 cached readers of final blocks also took turns, once the history was longer than that. A real ledger gets there in a day.
+
+| Option | |
+| --- | --- |
+| Admit one miss in 64 | On paper, still 160 KB a second at 15,000 misses. Not built. |
+| Open, read and close each old file | Three openings for one page of a block. Not built. |
+| **The newest heights keep their descriptors and readers, and old blocks take turns in 64 descriptors** | Chosen. What churns now dies young, and uniform reads hit as often as before. |
+
+One replica on one core, 45,000 blocks of 10 KB, the standard mix at 8,000 requests/s for 240 s, with every answer checked. The old generation was read 165 s apart. The machine and its disk were busy with other work.
+
+| Alternating | 0.3.0 | `24d1ef5` |
+| --- | --- | --- |
+| Growth of the old generation, MiB a minute | 6.7, 7.3, 6.4 | 0.5, 0.7, 0.5 |
+| Share of the core, % | 52, 52, 50 | 54, 50, 49 |
+| p99, ms | 10.7, 15.8, 5.0 | 6.1, 3.8, 9.2 |
+
+So the full collection should come a twelfth as often; no run was long enough to meet one. The waits show nothing. Our first try, of 60 s, gave 9 against 6 MiB, because the readers' cache was still filling.
+
+## Arenas, and the answer cache
+
+A soak that fills the block cache in ten minutes showed 0.3.0 swinging between 613 and 711 MiB, with 310 to 328 in use by `malloc`. Each of four query threads had an arena, and the cache's contents moved between
+them. At minute 29 the checker took that for a rise, and by minute 46 for a swing that was level.
+
+| `MALLOC_ARENA_MAX=1` | Memory | One core, thousands of requests/s, against 0.3.0 in turn |
+| --- | --- | --- |
+| For every command (`f58098a`) | 569 to 574 MiB in the first minutes with full caches | **14.3, 15.0, 13.7** against 18.1, 20.0, 16.2 |
+| **Only for a replica with several cores** (`24d1ef5`) | The same setting where it matters | 18.7, 14.3, 18.1 against 16.2, 15.0, 17.5 |
+
+We take the loss for a query waiting on the arena while a thread of low priority holds it, and did not trace it. On two cores, `f58098a` also failed `LoadIT` once, with no request answered in 5 s. The cost on several cores was not measured at their limit.
+
+With the swing gone, a real rise showed behind it: 0.66 MiB a minute, in steps of 4. Each query thread's cache of answers grew whenever a fault held the tip, and kept its largest size. It now shrinks to what the last
+64 tips needed. Shrinking at every tip would have copied megabytes on the event loop around each fork, and was not built.
