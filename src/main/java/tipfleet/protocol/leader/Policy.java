@@ -3,7 +3,7 @@ package tipfleet.protocol.leader;
 import static tipfleet.protocol.Timing.MILLISECOND;
 
 /**
- * The leader's settings. Nodes may differ in them without harm to safety.
+ * The leader's settings. Nodes may differ in them, but a rollback is then caught only as well as the laxest allow.
  *
  * @param minCopies the tip moves only to a block that this many replicas hold; 1 in a fleet of one
  * @param minShare and that this share of the log's electorate has stored word of
