@@ -56,4 +56,7 @@ A serving replica sends nothing new, since it reports a block only once it has s
 The tip still goes back if the coordinator's volumes, the feed and every replica that knew better are all rolled back or absent, and more than half of the fleet answers. If every disk goes back, nothing can
 know. Short of that, the running nodes look as they would after a power loss with a minority dead. [The promises](../docs/promises.md) list the conditions.
 
+The setting is the operator's word, and a wrong one is worse than none. With a size from before the fleet grew, a restore from copies with a wiped feed gave 11,960 older observations, where no size
+would have refused. The alarm for a size that is too low is all that guards against it.
+
 `scripts/simulate quorums 100000` finds no violation, and each of three planted bugs is caught by it.
