@@ -66,3 +66,15 @@ The two runs on 2 cores differ by more than the modes: the code and the neighbou
 
 On two cores, `FeedSinksIT` once failed in its set-up: with eleven processes starting, one request for the fleet's state took over 2 s. That wait now retries, within the same
 two minutes. A second model judged the test as strict as before.
+
+## Two cores, for 0.4.0
+
+The whole suite did not pass on two cores of a busy machine. No test was changed or repeated for that.
+
+| Commit | Cores | Time | Result |
+| --- | --- | --- | --- |
+| `24d1ef5` | 2 | 76:38 | `ChaosIT` broke P3's 2 s once: a replica kept a client waiting 2.11 s, 20 s after a power loss of everything, as the fleet began to serve again. The other tests passed. |
+| `f58098a` | 2, shared with another run at the end | 89:37 | `LoadIT` had no answer in 5 s. `ChaosIT` had a wait of 2.31 s, and a replica that took 47 s to return. |
+| The product code of `24d1ef5` | 6 | 39:02 | Passed. |
+
+Seven cold JVMs then share two cores with the clients, so we suspect a lack of processor time. We did not trace it, and did not run 0.3.0 on two cores to see whether it is new.
