@@ -4,11 +4,18 @@
   <modelVersion>4.0.0</modelVersion>
 
   <groupId>tipfleet</groupId>
-  <artifactId>tipfleet</artifactId>
-  <version>0.4.0</version>
+  <artifactId>tipfleet-parent</artifactId>
+  <version>0.5.0</version>
+  <packaging>pom</packaging>
   <description>Ledger read replicas that give the same answer from any server.</description>
 
+  <modules>
+    <module>product</module>
+    <module>lab</module>
+  </modules>
+
   <properties>
+    <tipfleet.home>${maven.multiModuleProjectDirectory}</tipfleet.home>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "tools" need programs other than the JDK. The profile of that name adds them. -->
@@ -27,25 +34,6 @@
   </dependencyManagement>
 
   <dependencies>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-epoll</artifactId></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-x86_64</classifier></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-aarch_64</classifier></dependency>
-    <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
-    <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-cbor</artifactId></dependency>
-    <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId></dependency>
-    <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.8.1</version></dependency>
-    <dependency><groupId>io.microraft</groupId><artifactId>microraft</artifactId><version>0.9</version></dependency>
-    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
-    <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-core</artifactId><version>1.10.0</version></dependency>
-    <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-exposition-textformats</artifactId><version>1.10.0</version></dependency>
-    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>
-    <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
-    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>2.0.20</version></dependency>
-    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><version>2.0.20</version><scope>runtime</scope></dependency>
-    <dependency><groupId>org.jspecify</groupId><artifactId>jspecify</artifactId><version>1.0.1</version></dependency>
-
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.assertj</groupId><artifactId>assertj-core</artifactId><version>3.27.7</version><scope>test</scope></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId><version>1.9.3</version><scope>test</scope></dependency>
@@ -55,7 +43,6 @@
   </dependencies>
 
   <build>
-    <finalName>tipfleet</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -67,15 +54,18 @@
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <workingDirectory>${tipfleet.home}</workingDirectory>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
         <configuration>
+          <outputDirectory>${tipfleet.home}/target</outputDirectory>
           <archive>
             <manifest>
-              <mainClass>tipfleet.cli.Main</mainClass>
+              <mainClass>${main.class}</mainClass>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
@@ -95,7 +85,8 @@
             <goals><goal>copy-dependencies</goal></goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <excludeGroupIds>tipfleet</excludeGroupIds>
+              <outputDirectory>${tipfleet.home}/target/lib</outputDirectory>
             </configuration>
           </execution>
         </executions>
@@ -107,9 +98,11 @@
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <workingDirectory>${tipfleet.home}</workingDirectory>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
-            <tipfleet.home>${project.basedir}</tipfleet.home>
-            <tipfleet.jar>${project.build.directory}/tipfleet.jar</tipfleet.jar>
+            <tipfleet.home>${tipfleet.home}</tipfleet.home>
+            <tipfleet.jar>${tipfleet.home}/target/tipfleet.jar</tipfleet.jar>
           </systemPropertyVariables>
         </configuration>
         <executions>

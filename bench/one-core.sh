@@ -27,5 +27,5 @@ fi
 ulimit -n "$(ulimit -Hn)"
 exec "$JAVA_HOME/bin/java" -Xmx6g -XX:+UseZGC --enable-native-access=ALL-UNNAMED \
   -Dtipfleet.home="$PWD" -Dtipfleet.jar="$PWD/target/tipfleet.jar" \
-  -cp "target/test-classes:target/classes:$(<target/test.classpath)" \
-  tipfleet.bench.OneCoreBenchmark --postgres "$POSTGRES_BIN" "$@"
+  -cp "lab/target/test-classes:lab/target/classes:$(<lab/target/test.classpath)" \
+  tipfleet.lab.bench.OneCoreBenchmark --postgres "$POSTGRES_BIN" "$@"

@@ -8,4 +8,4 @@ source "$home/scripts/find-jdk.sh"
 (cd "$home" && ./mvnw -q -B -Dquick -DskipTests package >&2)
 exec "$JAVA_HOME/bin/java" "@$home/etc/jvm/bench.options" --enable-native-access=ALL-UNNAMED \
   "-Dtipfleet.home=$home" "-Dtipfleet.jar=$home/target/tipfleet.jar" \
-  -cp "$home/target/test-classes:$home/target/tipfleet.jar" tipfleet.bench.FailoverTrials "$@"
+  -cp "$home/lab/target/test-classes:$home/product/target/test-classes:$home/target/tipfleet-lab.jar" tipfleet.lab.bench.FailoverTrials "$@"

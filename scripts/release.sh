@@ -7,10 +7,10 @@ source scripts/find-jdk.sh
 
 # Clean, so that no library of an older build is left in target/lib.
 ./mvnw -q -B -Dquick -Dmaven.test.skip clean package >&2
-name=tipfleet-$(sed -n 's/^version=//p' target/maven-archiver/pom.properties)
+name=tipfleet-$(sed -n 's/^version=//p' product/target/maven-archiver/pom.properties)
 
 mkdir -p "target/$name/scripts"
-cp -R tipfleet target/tipfleet.jar target/lib etc docs ./*.md "target/$name"
+cp -R tipfleet target/tipfleet{,-lab}.jar target/lib etc docs ./*.md "target/$name"
 cp scripts/find-jdk.sh "target/$name/scripts"
 tar -C target --owner=0 --group=0 --mode=u+rw,go=u,go-w -czf "target/$name.tar.gz" "$name"
 rm -r "target/$name"

@@ -9,4 +9,4 @@ source "$home/scripts/find-jdk.sh"
 # The heap is touched up front, so that the rest of the anonymous memory can be told from it.
 exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -Xms2g -Xmx2g -XX:+AlwaysPreTouch \
   -XX:TrimNativeHeapInterval=20000 \
-  -cp "$home/target/test-classes:$home/target/tipfleet.jar" tipfleet.store.StoreBenchmark "$@"
+  -cp "$home/lab/target/test-classes:$home/product/target/test-classes:$home/target/tipfleet-lab.jar" tipfleet.storage.store.StoreBenchmark "$@"

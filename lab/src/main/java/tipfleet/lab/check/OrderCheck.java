@@ -1,0 +1,63 @@
+package tipfleet.lab.check;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import tipfleet.lab.check.Summary.ChainStep;
+import tipfleet.lab.check.Summary.Named;
+
+/** P2. A request that starts after another response finished never gets an older block, or an abandoned branch. */
+final class OrderCheck {
+    private OrderCheck() {}
+
+    /** Steps back in the ledger's order, and in the epochs that the fleet itself gives. */
+    static Set<StepBack> stepsBack(Run run) {
+        Set<StepBack> steps =
+                new LinkedHashSet<>(StepBack.find(run, tip -> run.ledger().order(tip.block())));
+        steps.addAll(StepBack.find(run, Named::epoch));
+        return steps;
+    }
+
+    static Verdict judge(Run run) {
+        Violations violations = new Violations();
+        LedgerHistory ledger = run.ledger();
+        for (StepBack step : stepsBack(run)) {
+            violations.add(
+                    "%s: %s", relation(ledger, step.newer().tip(), step.older().tip()), step);
+        }
+        List<ChainStep> chainSteps = run.all(Summary::chainSteps).toList();
+        for (ChainStep step : chainSteps) {
+            int to = ledger.order(step.to().block());
+            if (step.to().epoch() < step.from().epoch()
+                    || (to >= 0 && to < ledger.order(step.from().block()))) {
+                violations.add(
+                        "%s: a chain of reads got %s, and next %s from %s",
+                        relation(ledger, step.from(), step.to()), step.from(), step.to(), step.second());
+            }
+        }
+        List<String> findings = new ArrayList<>();
+        findings.add("%,d tips with %,d branch switches; %,d changes of tip within chains of reads"
+                .formatted(run.tipChanges().size(), branchSwitches(run), chainSteps.size()));
+        findings.add("%d clocks, compared exactly within each and to %s between them"
+                .formatted(run.summaries().size(), Times.span(run.clockSlack())));
+        if (ledger.blocks().isEmpty()) {
+            findings.add("the publisher's record is missing, so order was judged by the fleet's epochs alone");
+        }
+        return Verdict.of(Verdict.Promise.P2, run.tipChanges().size() > 1, findings, violations);
+    }
+
+    private static String relation(LedgerHistory ledger, Named first, Named second) {
+        if (ledger.order(second.block()) >= ledger.order(first.block())) {
+            return "the epoch fell";
+        }
+        return ledger.isOnChainOf(second.block(), first.block()) ? "back to an ancestor" : "back to an old branch";
+    }
+
+    private static long branchSwitches(Run run) {
+        return IntStream.range(0, run.tipChanges().size())
+                .filter(run::switchesBranch)
+                .count();
+    }
+}

@@ -1,0 +1,201 @@
+package tipfleet.lab.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tipfleet.cli.ReplicaOptions;
+import tipfleet.cli.SizeConverter;
+import tipfleet.lab.fleet.LocalFleet;
+import tipfleet.lab.fleet.LocalNode;
+import tipfleet.lab.synthetic.Derived;
+import tipfleet.lab.synthetic.FeedDestination;
+import tipfleet.lab.synthetic.LedgerSettings;
+import tipfleet.lab.synthetic.Publisher;
+import tipfleet.protocol.ReadMode;
+import tipfleet.runtime.control.AdminClient;
+import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.control.Role;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.Resources;
+import tipfleet.runtime.os.SetupException;
+import tipfleet.runtime.os.Units;
+import tipfleet.serving.balance.ReplicaAddress;
+import tipfleet.serving.gateway.Gateway;
+import tipfleet.serving.gateway.GatewaySettings;
+
+@Command(
+        name = "up",
+        description = {
+            "Run a whole fleet on this machine, each node its own process, until Ctrl-C.",
+            "On a folder that has a fleet, it resumes that fleet with the options that it had."
+        })
+final class UpCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    @Option(names = "--dir", defaultValue = "fleet", description = "The fleet's folder.")
+    private Path dir;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Default: 5. Resuming with fewer drains the rest, and with more undoes that.")
+    private @Nullable Integer replicas;
+
+    @Option(names = "--coordinators", paramLabel = "N", description = "1, 3 or 5. Default: 3.")
+    private @Nullable Integer coordinators;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The gateway's port, which three ports a node follow. Default: 7000.")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--ledger", description = "synthetic, or none to publish blocks yourself. Default: synthetic.")
+    private UpSettings.@Nullable Ledger ledger;
+
+    @Option(
+            names = "--block-size",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Such as 25MB. Default: 20KB, and the ledger stops after using 1 GB of disk.")
+    private @Nullable Long blockBytes;
+
+    @Option(names = "--block-interval", paramLabel = "TIME", description = "Default: 2s.")
+    private @Nullable Duration blockInterval;
+
+    @Option(names = "--seed", paramLabel = "N", description = "The synthetic ledger's seed. Default: 1.")
+    private @Nullable Long seed;
+
+    @Option(names = "--tip-read", paramLabel = "MODE", description = ReplicaOptions.TIP_READ)
+    private @Nullable ReadMode tipRead;
+
+    private volatile boolean stopping;
+
+    @Override
+    public Integer call() throws Exception {
+        UpSettings settings = settings();
+        LedgerSettings synthetic = settings.synthetic();
+        int replicasBefore = (UpSettings.savedIn(dir) ? UpSettings.read(dir) : settings).replicas();
+        // The signal handler is there before any node starts, so that a signal during the start leaves none behind.
+        try (Resources open = new Resources();
+                AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
+            LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir)));
+            settings.save(dir);
+            open.add(startGateway(fleet));
+            fleet.startAll();
+
+            ApiClient api = open.add(new ApiClient(fleet.credentials()));
+            Optional<Publisher> publisher = Optional.empty();
+            if (settings.ledger() == UpSettings.Ledger.SYNTHETIC) {
+                FeedDestination feed = new FeedDestination(api, fleet.feed().url());
+                publisher = Optional.of(open.add(
+                        Publisher.startUpTo(synthetic, feed, settings.blockLimit(), new Publisher.Listener() {})));
+            }
+            introduce(settings, fleet);
+            AdminClient admin = new AdminClient(
+                    api,
+                    fleet.nodes(Role.COORDINATOR).stream().map(LocalNode::url).toList());
+            publisher.ifPresent(UpCommand::reportEnd);
+            // Closed first, so that stopping the fleet is not reported as a fault.
+            open.add(() -> stopping = true);
+            watch(admin, new Resizing(replicasBefore, settings.replicas()));
+            return 0;
+        }
+    }
+
+    private UpSettings settings() throws IOException {
+        boolean resuming = UpSettings.savedIn(dir);
+        UpSettings old = resuming ? UpSettings.read(dir) : UpSettings.DEMO;
+        UpSettings settings = new UpSettings(
+                UpSettings.VERSION,
+                requireNonNullElse(replicas, old.replicas()),
+                requireNonNullElse(coordinators, old.coordinators()),
+                requireNonNullElse(basePort, old.basePort()),
+                requireNonNullElse(ledger, old.ledger()),
+                requireNonNullElse(blockBytes, old.blockBytes()),
+                blockInterval == null ? old.blockIntervalMillis() : blockInterval.toMillis(),
+                requireNonNullElse(seed, old.seed()),
+                requireNonNullElse(tipRead, old.tipRead()));
+        if (resuming && settings.coordinators() != old.coordinators()) {
+            throw new SetupException(
+                    "the fleet in %s has %d coordinators, which cannot change".formatted(dir, old.coordinators()));
+        }
+        if (resuming
+                && old.ledger() == UpSettings.Ledger.SYNTHETIC
+                && settings.ledger() == old.ledger()
+                && !settings.synthetic().equals(old.synthetic())) {
+            throw new SetupException("the fleet in %s holds the ledger with %s; another ledger needs another --dir"
+                    .formatted(dir, old.synthetic()));
+        }
+        return settings;
+    }
+
+    /** In this process, since fleet.json has no place for it, and whatever kills `up` must free its port. */
+    private static Gateway startGateway(LocalFleet fleet) {
+        List<ReplicaAddress> replicas = fleet.nodes(Role.REPLICA).stream()
+                .map(replica -> ReplicaAddress.resolve(replica.url()))
+                .toList();
+        return new Gateway(GatewaySettings.onLoopback(fleet.settings().balancerPort()), replicas);
+    }
+
+    private void introduce(UpSettings settings, LocalFleet fleet) {
+        String url = "http://127.0.0.1:" + fleet.settings().balancerPort();
+        System.out.printf(
+                "%d replicas, %d coordinators and a feed are up; %s lists them. Ctrl-C stops them.%n",
+                settings.replicas(), settings.coordinators(), dir.resolve("fleet.json"));
+        System.out.printf(
+                "Queries:      %s%nStatus page:  %s/#%s%n",
+                url, fleet.nodes(Role.COORDINATOR).getFirst().url(), "token=TOKEN, with the token in fleet.json");
+        if (settings.ledger() == UpSettings.Ledger.NONE) {
+            System.out.printf("Publish to:   %s/v1/blocks%n%n", fleet.feed().url());
+            return;
+        }
+        String account = new Derived(settings.seed()).address(0).toString();
+        System.out.printf("""
+                Ledger:       synthetic, %2$s every %3$d ms
+
+                Try:
+                  curl %1$s/v1/tip
+                  curl %1$s/v1/accounts/%4$s
+                  curl '%1$s/v1/accounts/%4$s/transactions?limit=2'
+                  curl -N %1$s/v1/stream
+
+                """, url, Units.formatBytes(settings.blockBytes()), settings.blockIntervalMillis(), account);
+    }
+
+    private static void reportEnd(Publisher publisher) {
+        publisher
+                .finished()
+                .whenComplete((_, failure) -> System.out.println(
+                        "The ledger has stopped" + (failure == null ? "." : ": " + failure.getMessage())));
+    }
+
+    private void watch(AdminClient admin, Resizing resizing) throws InterruptedException {
+        TipTicker ticker = new TipTicker();
+        boolean reachable = true;
+        while (!Thread.interrupted()) {
+            try {
+                FleetView view = admin.fleet();
+                resizing.advance(view, admin);
+                ticker.lines(view).forEach(System.out::println);
+                reachable = true;
+            } catch (IOException | ApiException e) {
+                if (reachable && !stopping) {
+                    System.out.println("No coordinator answers.");
+                }
+                reachable = false;
+            }
+            Thread.sleep(POLL);
+        }
+    }
+}

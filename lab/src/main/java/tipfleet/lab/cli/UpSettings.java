@@ -1,0 +1,74 @@
+package tipfleet.lab.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import tipfleet.cli.ReplicaOptions;
+import tipfleet.lab.fleet.FleetSettings;
+import tipfleet.lab.synthetic.LedgerSettings;
+import tipfleet.protocol.ReadMode;
+import tipfleet.runtime.net.Mappers;
+import tipfleet.runtime.os.DurableFiles;
+import tipfleet.runtime.os.SetupException;
+import tools.jackson.core.JacksonException;
+
+/** What {@code up} was told, kept in the fleet's folder so that the next {@code up} needs only {@code --dir}. */
+record UpSettings(
+        int version,
+        int replicas,
+        int coordinators,
+        int basePort,
+        Ledger ledger,
+        long blockBytes,
+        long blockIntervalMillis,
+        long seed,
+        ReadMode tipRead) {
+    static final int VERSION = 1;
+    static final UpSettings DEMO =
+            new UpSettings(VERSION, 5, 3, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, ReplicaOptions.DEFAULT_TIP_READ);
+
+    private static final String FILE = "up.json";
+    private static final long DEMO_DISK_BYTES = 1_000_000_000;
+
+    enum Ledger {
+        SYNTHETIC,
+        NONE
+    }
+
+    static boolean savedIn(Path directory) {
+        return Files.exists(directory.resolve(FILE));
+    }
+
+    static UpSettings read(Path directory) throws IOException {
+        Path file = directory.resolve(FILE);
+        try {
+            return Mappers.JSON.readValue(Files.readAllBytes(file), UpSettings.class);
+        } catch (JacksonException e) {
+            throw new SetupException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    void save(Path directory) throws IOException {
+        DurableFiles.write(
+                directory.resolve(FILE),
+                Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+    }
+
+    FleetSettings fleet(Path directory) {
+        return new FleetSettings(directory, replicas, coordinators, basePort).withTipRead(tipRead);
+    }
+
+    LedgerSettings synthetic() {
+        try {
+            return LedgerSettings.of(seed, blockBytes, Duration.ofMillis(blockIntervalMillis));
+        } catch (IllegalArgumentException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** A demo stops its ledger once its folder has about a gigabyte of blocks. A chosen block size has no such limit. */
+    long blockLimit() {
+        return blockBytes == DEMO.blockBytes ? DEMO_DISK_BYTES / (blockBytes * replicas) : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands that need a made-up ledger or a local fleet. */
+package tipfleet.lab.cli;

@@ -1,0 +1,111 @@
+package tipfleet.lab.fleet;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tipfleet.protocol.ReadMode;
+import tipfleet.runtime.control.Role;
+import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.os.SetupException;
+
+/**
+ * The shape of a local fleet.
+ *
+ * @param basePort the first of the ports that the fleet takes in a row
+ * @param ownAddresses gives each node a loopback address of its own, so that a firewall can partition them
+ * @param arguments further options for each role's command
+ */
+public record FleetSettings(
+        Path directory,
+        int replicas,
+        int coordinators,
+        int basePort,
+        boolean ownAddresses,
+        Map<Role, List<String>> arguments) {
+    private static final int MAX_REPLICAS = 200;
+
+    public FleetSettings {
+        if (replicas < 1 || replicas > MAX_REPLICAS) {
+            throw new SetupException("--replicas must be from 1 to " + MAX_REPLICAS + " on one machine");
+        }
+        if (!Set.of(1, 3, 5).contains(coordinators)) {
+            throw new SetupException("--coordinators must be 1, 3 or 5");
+        }
+        int highestBase = 65_536 - portCount(replicas, coordinators);
+        if (basePort < 1 || basePort > highestBase) {
+            throw new SetupException("--base-port must be from 1 to " + highestBase + " for a fleet of this size");
+        }
+        directory = directory.toAbsolutePath().normalize();
+        arguments = Map.copyOf(arguments);
+    }
+
+    public FleetSettings(Path directory, int replicas, int coordinators, int basePort) {
+        this(directory, replicas, coordinators, basePort, false, Map.of());
+    }
+
+    /** A fleet on ports that are free now. */
+    public static FleetSettings onFreePorts(Path directory, int replicas, int coordinators) {
+        int basePort = FreePorts.findRange(portCount(replicas, coordinators));
+        return new FleetSettings(directory, replicas, coordinators, basePort);
+    }
+
+    public FleetSettings withOwnAddresses() {
+        return new FleetSettings(directory, replicas, coordinators, basePort, true, arguments);
+    }
+
+    public FleetSettings withTipRead(ReadMode mode) {
+        return with(Role.REPLICA, "--tip-read", mode.toString());
+    }
+
+    /** Adds options to one role's command, such as {@code "--warm-up", "0s"} for replicas. */
+    public FleetSettings with(Role role, String... options) {
+        List<String> longer = new ArrayList<>(arguments(role));
+        longer.addAll(List.of(options));
+        Map<Role, List<String>> all = new EnumMap<>(Role.class);
+        all.putAll(arguments);
+        all.put(role, List.copyOf(longer));
+        return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, all);
+    }
+
+    /** The port that is kept for a load balancer. The nodes' ports follow it, so adding replicas moves none. */
+    public int balancerPort() {
+        return basePort;
+    }
+
+    List<String> arguments(Role role) {
+        return arguments.getOrDefault(role, List.of());
+    }
+
+    int count(Role role) {
+        return switch (role) {
+            case COORDINATOR -> coordinators;
+            case FEED -> 1;
+            case REPLICA -> replicas;
+        };
+    }
+
+    int port(Role role, int index) {
+        int nodesBefore = switch (role) {
+            case COORDINATOR -> 0;
+            case FEED -> coordinators;
+            case REPLICA -> coordinators + 1;
+        };
+        return basePort + 1 + Ports.PER_NODE * (nodesBefore + index);
+    }
+
+    String host(Role role, int index) {
+        int subnet = switch (role) {
+            case COORDINATOR -> 1;
+            case FEED -> 2;
+            case REPLICA -> 3;
+        };
+        return ownAddresses ? "127.0." + subnet + "." + (index + 1) : "127.0.0.1";
+    }
+
+    private static int portCount(int replicas, int coordinators) {
+        return 1 + Ports.PER_NODE * (replicas + coordinators + 1);
+    }
+}

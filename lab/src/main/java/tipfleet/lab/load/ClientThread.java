@@ -1,0 +1,121 @@
+package tipfleet.lab.load;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.lab.record.RecordClock;
+import tipfleet.lab.record.RecordWriter;
+import tipfleet.lab.report.Count;
+import tipfleet.lab.report.Tally;
+import tipfleet.serving.balance.Balancer;
+import tipfleet.serving.balance.Owner;
+import tipfleet.serving.balance.ReplicaAddress;
+
+/** One event loop's share of a run. Everything that it builds belongs to that loop. */
+final class ClientThread {
+    private static final long SWEEP_MICROS = 5_000;
+    private static final long LATE_MICROS = 1_000;
+
+    /** After this many sends in a row the loop reads, so that a thread which has fallen behind still sees answers. */
+    private static final int MAX_SENDS_AT_ONCE = 64;
+
+    private final EventLoop loop;
+    private final FollowedLedger ledger;
+    private final RunTimes times;
+    private final Schedule schedule;
+    private final QueryMaker queries;
+    private final Tallies tallies;
+    private final Balancer balancer;
+    private final Judge judge;
+    private final Requests requests;
+    private final List<ReadChain> chains = new ArrayList<>();
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private long sweepDueMicros;
+
+    ClientThread(
+            EventLoop loop,
+            LoadSettings settings,
+            FollowedLedger ledger,
+            RunTimes times,
+            SplittableRandom random,
+            @Nullable RecordWriter record,
+            Consumer<Tally> seconds) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.times = times;
+        Workload workload = settings.workload();
+        schedule = new Schedule(
+                workload, 1.0 / settings.threads(), times.firstMicros(), times.startMicros(), random.split());
+        queries = new QueryMaker(workload, ledger.model(), random.split());
+        tallies = new Tallies(times.firstMicros() / Tally.MICROS_PER_SECOND, seconds);
+        var owner = new Owner(loop, RecordClock::nowMicros, finished::completeExceptionally);
+        Patience patience = settings.patience();
+        balancer = new Balancer(owner, settings.threads(), patience.hedge(), patience.attempt(), random.split());
+        balancer.setReplicas(
+                settings.replicas().stream().map(ReplicaAddress::resolve).toList());
+        judge = new Judge(ledger, queries, tallies, record);
+        requests = new Requests(balancer, judge, tallies, patience);
+    }
+
+    void addChain(int number) {
+        chains.add(new ReadChain(number, balancer, judge));
+    }
+
+    /** The result completes when the thread's last second has been handed on. */
+    CompletableFuture<Void> start() {
+        loop.execute(this::wake);
+        return finished;
+    }
+
+    private void wake() {
+        try {
+            sendDue();
+            long now = RecordClock.nowMicros();
+            if (now >= sweepDueMicros) {
+                sweep(now);
+                sweepDueMicros = now + SWEEP_MICROS;
+            }
+            if (!finished.isDone()) {
+                long next = Math.min(sweepDueMicros, nextDueMicros());
+                loop.schedule(this::wake, next - RecordClock.nowMicros(), TimeUnit.MICROSECONDS);
+            }
+        } catch (RuntimeException | Error e) {
+            finished.completeExceptionally(e);
+        }
+    }
+
+    private long nextDueMicros() {
+        return schedule.dueMicros() < times.endMicros() ? schedule.dueMicros() : Long.MAX_VALUE;
+    }
+
+    private void sendDue() {
+        long now = RecordClock.nowMicros();
+        for (int sent = 0; sent < MAX_SENDS_AT_ONCE && nextDueMicros() <= now; sent++) {
+            long due = schedule.dueMicros();
+            if (now - due > LATE_MICROS) {
+                tallies.at(due).add(Count.LATE, 1);
+            }
+            requests.begin(queries.next(ledger.newest()), due);
+            schedule.advance();
+        }
+    }
+
+    private void sweep(long now) {
+        long end = times.endMicros();
+        balancer.sweep(now);
+        long unsettledFrom = Math.min(Math.min(requests.sweep(now), nextDueMicros()), now);
+        if (now >= times.firstMicros() && now < end) {
+            chains.forEach(ReadChain::beginRoundIfIdle);
+            tallies.at(now).sampleServing(balancer.serving(), balancer.targets().size());
+        }
+        tallies.closeBefore(Math.min(unsettledFrom, end));
+        if (unsettledFrom >= end) {
+            finished.complete(null);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package tipfleet.lab.load;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.lab.record.Publication;
+import tipfleet.lab.record.RecordClock;
+import tipfleet.lab.record.RecordWriter;
+import tipfleet.lab.report.Line;
+import tipfleet.lab.synthetic.Publisher;
+import tipfleet.lab.synthetic.SyntheticBlock;
+import tipfleet.protocol.ledger.BlockHeader;
+
+/** Notes when the feed accepts each block: in the results, for the tip lag, and in the record if there is one. */
+public record PublishLog(Consumer<Line> results, @Nullable RecordWriter record) implements Publisher.Listener {
+    @Override
+    public void offering(SyntheticBlock block) {
+        if (record != null) {
+            record.published(block.header(), Publication.Stage.OFFERED);
+        }
+    }
+
+    @Override
+    public void accepted(SyntheticBlock block) {
+        BlockHeader header = block.header();
+        results.accept(new Line.Accepted(
+                RecordClock.nowMicros(),
+                block.sequence(),
+                header.height(),
+                header.hash(),
+                header.parent(),
+                block.fork()));
+        if (record != null) {
+            record.published(header, Publication.Stage.ACCEPTED);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package tipfleet.lab.load;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import tipfleet.lab.model.Query;
+import tipfleet.lab.record.Attempt;
+import tipfleet.lab.record.RecordClock;
+import tipfleet.lab.report.Count;
+import tipfleet.serving.balance.Balancer;
+import tipfleet.serving.balance.Exchange;
+import tipfleet.serving.balance.Response;
+import tipfleet.serving.balance.Target;
+
+/**
+ * Sees a thread's scheduled requests through to an answer or their deadline. While no replica is in the rotation they
+ * wait here, so an outage ends in one wave of retries and not in a storm of them.
+ */
+final class Requests {
+    private final Balancer balancer;
+    private final Judge judge;
+    private final Tallies tallies;
+    private final long patienceMicros;
+
+    /** Oldest first. The deadline bounds both queues. */
+    private final Deque<Request> begun = new ArrayDeque<>();
+
+    private final Deque<Request> waiting = new ArrayDeque<>();
+
+    Requests(Balancer balancer, Judge judge, Tallies tallies, Patience patience) {
+        this.balancer = balancer;
+        this.judge = judge;
+        this.tallies = tallies;
+        patienceMicros = patience.request().toNanos() / 1000;
+    }
+
+    void begin(Query query, long dueMicros) {
+        var request = new Request(query, dueMicros);
+        begun.add(request);
+        waiting.add(request);
+        dispatch();
+    }
+
+    /** Fails the requests that are out of time, and returns when the oldest one left was due. */
+    long sweep(long nowMicros) {
+        for (Request oldest = begun.peek(); oldest != null; oldest = begun.peek()) {
+            if (!oldest.ended && nowMicros - oldest.dueMicros < patienceMicros) {
+                break;
+            }
+            begun.remove();
+            if (!oldest.ended) {
+                oldest.fail();
+                judge.gaveUp(oldest.path, oldest.dueMicros, nowMicros);
+            }
+        }
+        dispatch();
+        return begun.isEmpty() ? Long.MAX_VALUE : begun.getFirst().dueMicros;
+    }
+
+    /**
+     * Oldest first, until the queue is half a deadline long, and then newest first. Otherwise an overload would have
+     * every request sent just before its deadline, and a fleet that answers at its full rate would seem to answer none.
+     */
+    private void dispatch() {
+        for (Request oldest = waiting.peek(); oldest != null; oldest = waiting.peek()) {
+            if (oldest.ended) {
+                waiting.remove();
+                continue;
+            }
+            Target target = balancer.choose();
+            if (target == null) {
+                return;
+            }
+            boolean overloaded = waiting.getLast().dueMicros - oldest.dueMicros > patienceMicros / 2;
+            send(overloaded ? waiting.removeLast() : waiting.removeFirst(), target);
+        }
+    }
+
+    private void send(Request request, Target target) {
+        if (!request.ended) {
+            if (request.attempts++ > 0) {
+                tallies.at(request.dueMicros).add(Count.RETRIES, 1);
+            }
+            balancer.send(new Try(request, target));
+        }
+    }
+
+    private final class Request {
+        final Query query;
+        final String path;
+        final long dueMicros;
+        int attempts;
+        boolean ended;
+
+        Request(Query query, long dueMicros) {
+            this.query = query;
+            this.dueMicros = dueMicros;
+            path = query.path();
+        }
+
+        void succeed(long nowMicros) {
+            ended = true;
+            tallies.at(dueMicros).answered(nowMicros - dueMicros);
+            tallies.at(nowMicros).answerArrived(nowMicros);
+        }
+
+        void fail() {
+            ended = true;
+            tallies.at(dueMicros).add(Count.FAILED, 1);
+        }
+    }
+
+    private final class Try extends Exchange {
+        private final Request request;
+        private final Judge.Question question;
+        private boolean replaced;
+
+        Try(Request request, Target target) {
+            super(target, request.path, RecordClock.nowMicros());
+            this.request = request;
+            question = judge.ask(request.query, request.dueMicros);
+        }
+
+        @Override
+        protected void responded(Response response, long nowMicros) {
+            Judge.Outcome outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
+            if (outcome == Judge.Outcome.NO_ANSWER) {
+                tryElsewhere();
+            } else if (!request.ended && outcome == Judge.Outcome.RIGHT) {
+                request.succeed(nowMicros);
+            } else if (!request.ended) {
+                request.fail();
+            }
+            dispatch();
+        }
+
+        @Override
+        protected void unanswered(Failure reason, long nowMicros) {
+            judge.unanswered(this, question, Attempt.NO_CHAIN, reason, nowMicros);
+            tryElsewhere();
+            dispatch();
+        }
+
+        @Override
+        protected void slow(long nowMicros) {
+            tallies.at(request.dueMicros).add(Count.SLOW, 1);
+            tryElsewhere();
+        }
+
+        /** Once only: by the time a slow attempt fails, its replica may have been found healthy again. */
+        private void tryElsewhere() {
+            if (!replaced) {
+                replaced = true;
+                balancer.eject(target);
+                waiting.addFirst(request);
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package tipfleet.lab.model;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.lab.model.ModelBlock.Place;
+import tipfleet.lab.synthetic.Derived;
+import tipfleet.lab.synthetic.Payments;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.BlockHeader;
+
+/**
+ * The status and body that the API's documentation prescribes, worked out anew for each query. A body has at most one
+ * string that the server is free to choose, a cursor or an error's message; that string is left empty.
+ */
+public final class ExpectedAnswer {
+    static final int NO_FREE_TEXT = -1;
+
+    private final LedgerModel model;
+    private final Derived derived;
+    private final JsonText out = new JsonText();
+    private final byte[] data = new byte[Derived.MAX_DATA_BYTES];
+    private int status;
+    private int freeTextAt;
+    private @Nullable Place continuesAfter;
+
+    public ExpectedAnswer(LedgerModel model) {
+        this.model = model;
+        derived = new Derived(model.settings().seed());
+    }
+
+    public void workOut(Query query, ModelBlock tip) {
+        status = 200;
+        freeTextAt = NO_FREE_TEXT;
+        continuesAfter = null;
+        out.clear();
+        out.raw("{\"block\":{\"height\":").number(tip.header().height());
+        out.raw(",\"hash\":").hash(tip.header().hash()).raw("},");
+        switch (query) {
+            case Query.Tip _ -> header(tip);
+            case Query.BlockByHeight(var height) -> header(tip.atHeight(height));
+            case Query.BlockByHash(var hash) -> header(model.blockOn(tip, hash));
+            case Query.BlockTransactions page -> blockPage(page, tip);
+            case Query.Transaction(var hash) -> transactionOrNotFound(model.transactionOn(tip, hash));
+            case Query.Balance(var address) -> account(out.raw("\"data\":"), address, tip);
+            case Query.Balances(var addresses) -> accounts(addresses, tip);
+            case Query.History page -> historyPage(page, tip);
+        }
+        out.raw("}");
+    }
+
+    public int status() {
+        return status;
+    }
+
+    /** Valid up to {@link #bodyLength}, until the next query. */
+    public byte[] body() {
+        return out.bytes();
+    }
+
+    public int bodyLength() {
+        return out.length();
+    }
+
+    /** Where in the body the free string's characters would begin, or {@link #NO_FREE_TEXT}. */
+    int freeTextAt() {
+        return freeTextAt;
+    }
+
+    /** The last item of a page that is not the last page. */
+    @Nullable
+    Place continuesAfter() {
+        return continuesAfter;
+    }
+
+    private void header(@Nullable ModelBlock block) {
+        if (block == null) {
+            notFound();
+            return;
+        }
+        BlockHeader header = block.header();
+        out.raw("\"data\":{\"height\":").number(header.height());
+        out.raw(",\"hash\":").hash(header.hash());
+        out.raw(",\"parent\":").hash(header.parent());
+        out.raw(",\"time\":").number(header.time());
+        out.raw(",\"transactionCount\":").number(header.transactionCount()).raw("}");
+    }
+
+    private void transactionOrNotFound(@Nullable Place place) {
+        if (place == null) {
+            notFound();
+        } else {
+            transaction(out.raw("\"data\":"), place);
+        }
+    }
+
+    private void accounts(List<Address> addresses, ModelBlock tip) {
+        out.raw("\"data\":{\"items\":[");
+        for (int i = 0; i < addresses.size(); i++) {
+            account(out.raw(i == 0 ? "" : ","), addresses.get(i), tip);
+        }
+        out.raw("]}");
+    }
+
+    private void blockPage(Query.BlockTransactions query, ModelBlock tip) {
+        ModelBlock block = tip.atHeight(query.height());
+        Query.Cursor cursor = query.cursor();
+        if (cursor != null && !tip.includes(cursor.block())) {
+            cursorAbandoned();
+        } else if (block == null) {
+            notFound();
+        } else {
+            List<Place> rest = IntStream.range(
+                            cursor == null ? 0 : cursor.row() + 1,
+                            block.payments().size())
+                    .limit(query.limit() + 1L)
+                    .mapToObj(row -> new Place(block, row))
+                    .toList();
+            page(rest, query.limit());
+        }
+    }
+
+    private void historyPage(Query.History query, ModelBlock tip) {
+        Query.Cursor cursor = query.cursor();
+        if (cursor != null && !tip.includes(cursor.block())) {
+            cursorAbandoned();
+        } else {
+            var end = cursor == null ? new Place(tip, Integer.MAX_VALUE) : new Place(cursor.block(), cursor.row());
+            page(model.historyBefore(end, query.address(), query.limit() + 1), query.limit());
+        }
+    }
+
+    /** An item beyond the limit shows that there is another page. */
+    private void page(List<Place> items, int limit) {
+        out.raw("\"data\":{\"items\":[");
+        for (int i = 0; i < Math.min(limit, items.size()); i++) {
+            transaction(out.raw(i == 0 ? "" : ","), items.get(i));
+        }
+        out.raw("],\"next\":");
+        if (items.size() > limit) {
+            continuesAfter = items.get(limit - 1);
+            freeText();
+        } else {
+            out.raw("null");
+        }
+        out.raw("}");
+    }
+
+    private void account(JsonText json, Address address, ModelBlock tip) {
+        LedgerModel.State state = model.stateOn(tip, address);
+        json.raw("{\"address\":").address(address);
+        amount(json.raw(",\"balance\":"), state.balanceUnits());
+        json.raw(",\"nonce\":").number(state.nonce()).raw("}");
+    }
+
+    private void transaction(JsonText json, Place place) {
+        Payments payments = place.block().payments();
+        int row = place.row();
+        long id = payments.id(row);
+        json.raw("{\"hash\":").hash(derived.paymentHash(id));
+        json.raw(",\"from\":").address(derived.address(payments.sender(row)));
+        if (payments.recipient(row) == Payments.NOBODY) {
+            json.raw(",\"to\":null");
+        } else {
+            json.raw(",\"to\":").address(derived.address(payments.recipient(row)));
+        }
+        amount(json.raw(",\"value\":"), payments.valueUnits(row));
+        amount(json.raw(",\"fee\":"), derived.feeUnits(id));
+        json.raw(",\"nonce\":").number(payments.nonce(row));
+        json.raw(payments.succeeded(row) ? ",\"status\":\"success\"" : ",\"status\":\"failed\"");
+        json.raw(",\"data\":").data(data, derived.fillData(id, data));
+        json.raw(",\"blockHeight\":").number(place.block().header().height());
+        json.raw(",\"blockHash\":").hash(place.block().header().hash());
+        json.raw(",\"index\":").number(row).raw("}");
+    }
+
+    private static void amount(JsonText json, long units) {
+        json.raw("\"").number(units).raw(units == 0 ? "" : Derived.UNIT_ZEROS).raw("\"");
+    }
+
+    private void notFound() {
+        error(404, "not_found");
+    }
+
+    private void cursorAbandoned() {
+        error(409, "cursor_abandoned");
+    }
+
+    private void error(int errorStatus, String code) {
+        status = errorStatus;
+        out.raw("\"error\":{\"code\":\"").raw(code).raw("\",\"message\":");
+        freeText();
+        out.raw("}");
+    }
+
+    private void freeText() {
+        freeTextAt = out.raw("\"").length();
+        out.raw("\"");
+    }
+}

@@ -1,0 +1,4 @@
+package tipfleet.lab.record;
+
+/** One item of a record. Its times are {@link RecordClock}'s. */
+public sealed interface Entry permits Attempt, Publication {}

@@ -1,0 +1,16 @@
+package tipfleet.lab.record;
+
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * A block that the ledger began to post to the feed, or that the feed accepted. A publisher writes both, because a
+ * block can become the tip although its acceptance was lost on the way. It posts one new block at a time, so the order
+ * of first entries is the ledger's own order.
+ */
+public record Publication(BlockName block, Hash parent, Stage stage, long atMicros) implements Entry {
+    /** How far the posting had come. */
+    public enum Stage {
+        OFFERED,
+        ACCEPTED
+    }
+}

@@ -1,0 +1,19 @@
+package tipfleet.lab.record;
+
+/** What came back from one attempt. {@link Replies} makes one from an HTTP response. */
+public sealed interface Reply {
+    /** A response that names its block, in the headers and the body alike. */
+    record Answer(int status, BlockName block, long epoch, long bodyFingerprint) implements Reply {}
+
+    /** A retryable refusal in the contract's form. */
+    record Refusal(String code) implements Reply {}
+
+    /** A response that the contract does not allow to a well-formed query. */
+    record Malformed(int status, String problem) implements Reply {}
+
+    /** No whole response arrived. */
+    enum None implements Reply {
+        TIMED_OUT,
+        CONNECTION_FAILED
+    }
+}

@@ -1,0 +1,28 @@
+package tipfleet.lab.synthetic;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.SetupException;
+
+/**
+ * A feed, as the publisher needs it. An {@link IOException} means "try again later". A refusal that no retry can cure
+ * is a {@link SetupException}.
+ */
+public interface Destination {
+    /**
+     * How far the fleet is.
+     *
+     * @param head the newest block that it has registered
+     * @param missing registered blocks whose bytes the feed has lost, oldest first
+     */
+    record Progress(Optional<BlockHeader> head, Optional<BlockHeader> tip, List<Hash> missing) {}
+
+    Progress progress() throws IOException, InterruptedException;
+
+    /** Returns once the feed has accepted the block. */
+    void post(Block block) throws IOException, InterruptedException;
+}

@@ -1,0 +1,72 @@
+package tipfleet.lab.synthetic;
+
+import java.time.Duration;
+
+/**
+ * Everything that determines a synthetic ledger.
+ *
+ * @param blockBytes the mean size of a block file; single blocks differ by up to a fifth
+ * @param interval the mean time between blocks, in whole milliseconds; single gaps differ by up to a quarter
+ * @param forkPercent the chance that a fork comes in place of the next block
+ */
+public record LedgerSettings(long seed, int blockBytes, Duration interval, int forkPercent, int accounts) {
+    public static final int DEFAULT_FORK_PERCENT = 5;
+
+    static final int MAX_BLOCK_BYTES = 100_000_000;
+    static final int MIN_ACCOUNTS = 100;
+    static final int MAX_ACCOUNTS = 500_000_000;
+    private static final int CUSTOMER_ACCOUNTS = 50_000_000;
+    private static final int FILE_BYTES_PER_PAYMENT = 417;
+
+    public LedgerSettings {
+        requireRange("the block size in bytes", blockBytes, 1, MAX_BLOCK_BYTES);
+        requireRange(
+                "the block interval in ms",
+                interval.toMillis(),
+                1,
+                Duration.ofDays(1).toMillis());
+        requireRange("the fork percentage", forkPercent, 0, 100);
+        requireRange("the number of accounts", accounts, MIN_ACCOUNTS, MAX_ACCOUNTS);
+        interval = Duration.ofMillis(interval.toMillis());
+    }
+
+    /** Accounts grow with the block size, to 50 million at 25 MB, so that a small ledger needs little memory. */
+    public static LedgerSettings of(long seed, long blockBytes, Duration interval) {
+        requireRange("the block size in bytes", blockBytes, 1, MAX_BLOCK_BYTES);
+        int accounts = Math.clamp(2 * blockBytes, MIN_ACCOUNTS, CUSTOMER_ACCOUNTS);
+        return new LedgerSettings(seed, (int) blockBytes, interval, DEFAULT_FORK_PERCENT, accounts);
+    }
+
+    public LedgerSettings withForkPercent(int percent) {
+        return new LedgerSettings(seed, blockBytes, interval, percent, accounts);
+    }
+
+    public LedgerSettings withAccounts(int count) {
+        return new LedgerSettings(seed, blockBytes, interval, forkPercent, count);
+    }
+
+    public int meanPayments() {
+        return Math.max(1, blockBytes / FILE_BYTES_PER_PAYMENT);
+    }
+
+    public int maxPayments() {
+        return meanPayments() + meanPayments() / 5;
+    }
+
+    /** About how many blocks come in that time. A fork brings nearly three in the place of one. */
+    public long blocksIn(Duration time) {
+        return 1 + time.dividedBy(interval) * (100 + 2 * forkPercent) / 100;
+    }
+
+    @Override
+    public String toString() {
+        return "seed %d, blocks of %,d bytes every %d ms, %d%% forks, %,d accounts"
+                .formatted(seed, blockBytes, interval.toMillis(), forkPercent, accounts);
+    }
+
+    private static void requireRange(String name, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException("%s must be from %,d to %,d, not %,d".formatted(name, min, max, value));
+        }
+    }
+}

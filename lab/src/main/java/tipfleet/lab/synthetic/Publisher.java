@@ -1,0 +1,213 @@
+package tipfleet.lab.synthetic;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.runtime.os.SetupException;
+
+/**
+ * Posts a synthetic ledger to a feed in real time, on a thread of its own. It carries on after the newest block that
+ * the fleet knows, and outlasts any outage. It keeps each block until the tip has passed it, and posts it again if the
+ * feed loses it.
+ */
+public final class Publisher implements AutoCloseable {
+    public static final long ENDLESS = Long.MAX_VALUE;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /** Called on the publisher's thread, once for each new block. */
+    public interface Listener {
+        default void offering(SyntheticBlock block) {}
+
+        default void accepted(SyntheticBlock block) {}
+    }
+
+    private final LedgerSettings settings;
+    private final Destination feed;
+
+    /** How many blocks to publish, given how many the fleet has. */
+    private final LongUnaryOperator blockLimit;
+
+    private final Listener listener;
+    private final KeptBlocks kept = new KeptBlocks();
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private final Thread thread = Thread.ofPlatform().name("publisher").daemon().unstarted(this::run);
+    private volatile boolean paused;
+    private long polledNanos = System.nanoTime();
+    private long blocksLeft;
+    private boolean feedAway;
+
+    private Publisher(LedgerSettings settings, Destination feed, LongUnaryOperator blockLimit, Listener listener) {
+        this.settings = settings;
+        this.feed = feed;
+        this.blockLimit = blockLimit;
+        this.listener = listener;
+    }
+
+    /** Starts publishing up to {@code blockLimit} new blocks. */
+    public static Publisher start(LedgerSettings settings, Destination feed, long blockLimit, Listener listener) {
+        return new Publisher(settings, feed, _ -> blockLimit, listener).started();
+    }
+
+    /** Starts publishing until the ledger has that many blocks, counting those that the fleet has already. */
+    public static Publisher startUpTo(LedgerSettings settings, Destination feed, long totalBlocks, Listener listener) {
+        return new Publisher(settings, feed, published -> totalBlocks - published, listener).started();
+    }
+
+    /**
+     * Completes when the last block is the tip, or on closing. Fails with a {@link SetupException} if the fleet
+     * holds another ledger or refuses a block for good.
+     */
+    public CompletableFuture<Void> finished() {
+        return finished;
+    }
+
+    /** Waits for {@link #finished}, and throws what it failed with. */
+    public void await() throws InterruptedException {
+        try {
+            finished.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        }
+    }
+
+    /** While paused it begins no posting, new or repeated: to the fleet, the ledger is unreachable. */
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        finished.exceptionally(failure -> null).join();
+    }
+
+    private Publisher started() {
+        thread.start();
+        return this;
+    }
+
+    private void run() {
+        try {
+            publishAll(resume());
+            finished.complete(null);
+        } catch (InterruptedException e) {
+            finished.complete(null);
+        } catch (RuntimeException | Error e) {
+            finished.completeExceptionally(e);
+        }
+    }
+
+    private SyntheticLedger resume() throws InterruptedException {
+        while (true) {
+            try {
+                return resumeAfter(feed.progress());
+            } catch (IOException e) {
+                awaitFeed(e);
+            }
+        }
+    }
+
+    private SyntheticLedger resumeAfter(Destination.Progress progress) throws InterruptedException {
+        int published = progress.head().map(this::sequenceOf).orElse(-1) + 1;
+        blocksLeft = blockLimit.applyAsLong(published);
+        if (published > 0) {
+            LOG.info("Regenerating the {} blocks that the fleet already has", published);
+        }
+        kept.noteTip(progress.tip());
+        var ledger = new SyntheticLedger(settings);
+        for (int i = 0; i < published; i++) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            kept.add(ledger.next());
+        }
+        return ledger;
+    }
+
+    private int sequenceOf(BlockHeader head) {
+        SyntheticName name = SyntheticName.of(head.hash())
+                .orElseThrow(() -> new SetupException(
+                        "the fleet's newest block, " + head + ", is not synthetic; publish to a new fleet"));
+        if (!name.settings().equals(settings)) {
+            throw new SetupException("the fleet holds another synthetic ledger (%s) than this one (%s); %s"
+                    .formatted(name.settings(), settings, "give its settings, or publish to a new fleet"));
+        }
+        return name.sequence();
+    }
+
+    private void publishAll(SyntheticLedger ledger) throws InterruptedException {
+        long dueNanos = System.nanoTime();
+        for (; blocksLeft > 0; blocksLeft--) {
+            SyntheticBlock block = ledger.next();
+            Block spelledOut = block.toBlock();
+            // Time lost to an outage is not made up, or the fleet would get a flood just as it recovers.
+            long earliestNanos = System.nanoTime() - settings.interval().toNanos();
+            dueNanos = Math.max(dueNanos + block.delay().toNanos(), earliestNanos);
+            tendUntil(dueNanos);
+            listener.offering(block);
+            while (!tryPost(spelledOut)) {
+                tendUntil(System.nanoTime());
+            }
+            listener.accepted(block);
+            kept.add(block);
+        }
+        while (!kept.headIsTip()) {
+            tendUntil(System.nanoTime() + POLL.toNanos());
+        }
+    }
+
+    /** Watches the feed until the given time, and for as long as publishing is paused. */
+    private void tendUntil(long deadlineNanos) throws InterruptedException {
+        do {
+            if (!paused && System.nanoTime() - polledNanos >= POLL.toNanos()) {
+                repostMissing();
+                polledNanos = System.nanoTime();
+            }
+            long leftNanos = paused ? POLL.toNanos() : deadlineNanos - System.nanoTime();
+            TimeUnit.NANOSECONDS.sleep(Math.min(leftNanos, POLL.toNanos()));
+        } while (paused || System.nanoTime() < deadlineNanos);
+    }
+
+    private void repostMissing() throws InterruptedException {
+        try {
+            Destination.Progress progress = feed.progress();
+            kept.noteTip(progress.tip());
+            for (SyntheticBlock block : kept.find(progress.missing())) {
+                if (!paused) {
+                    LOG.info("The feed has lost block {}; posting it again", block.header());
+                    feed.post(block.toBlock());
+                }
+            }
+        } catch (IOException e) {
+            awaitFeed(e);
+        }
+    }
+
+    private boolean tryPost(Block block) throws InterruptedException {
+        try {
+            feed.post(block);
+            feedAway = false;
+            return true;
+        } catch (IOException e) {
+            awaitFeed(e);
+            return false;
+        }
+    }
+
+    private void awaitFeed(IOException cause) throws InterruptedException {
+        if (!feedAway && !Thread.currentThread().isInterrupted()) {
+            LOG.warn("The feed takes no blocks now; will keep trying: {}", cause.getMessage());
+        }
+        feedAway = true;
+        Thread.sleep(POLL);
+    }
+}

@@ -1,0 +1,77 @@
+package tipfleet.lab.synthetic;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
+
+/**
+ * A generated block in compact form, about an eighth of its published size.
+ *
+ * @param parentSequence -1 for the first block
+ * @param delay the time between the block before it in sequence and this one
+ * @param fork whether it is one of the blocks that a branch switch brings at once
+ * @param accounts the state, after this block, of every account that it changed
+ */
+public record SyntheticBlock(
+        SyntheticName name,
+        int parentSequence,
+        BlockHeader header,
+        Duration delay,
+        boolean fork,
+        Payments payments,
+        AccountStates accounts) {
+
+    public int sequence() {
+        return name.sequence();
+    }
+
+    /** Spells the block out, as it is published. */
+    public Block toBlock() {
+        var derived = new Derived(name.settings().seed());
+        return new Block(
+                header.height(),
+                header.hash(),
+                header.parent(),
+                header.time(),
+                transactions(derived),
+                changedAccounts(derived),
+                Bytes.EMPTY);
+    }
+
+    private List<Transaction> transactions(Derived derived) {
+        var transactions = new ArrayList<Transaction>(payments.size());
+        byte[] data = new byte[Derived.MAX_DATA_BYTES];
+        for (int row = 0; row < payments.size(); row++) {
+            long id = payments.id(row);
+            int recipient = payments.recipient(row);
+            transactions.add(new Transaction(
+                    derived.paymentHash(id),
+                    derived.address(payments.sender(row)),
+                    recipient == Payments.NOBODY ? null : derived.address(recipient),
+                    Derived.amount(payments.valueUnits(row)),
+                    Derived.amount(derived.feeUnits(id)),
+                    payments.nonce(row),
+                    payments.succeeded(row),
+                    Bytes.wrap(Arrays.copyOf(data, derived.fillData(id, data))),
+                    Bytes.EMPTY));
+        }
+        return transactions;
+    }
+
+    private List<Account> changedAccounts(Derived derived) {
+        var changed = new ArrayList<Account>(accounts.size());
+        for (int row = 0; row < accounts.size(); row++) {
+            changed.add(new Account(
+                    derived.address(accounts.account(row)),
+                    Derived.amount(accounts.balanceUnits(row)),
+                    accounts.nonce(row)));
+        }
+        return changed;
+    }
+}

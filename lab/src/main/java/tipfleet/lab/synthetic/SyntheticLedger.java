@@ -1,0 +1,72 @@
+package tipfleet.lab.synthetic;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * Generates a ledger's blocks in the order of publishing. Equal settings give equal blocks on any host. It needs 12
+ * bytes of memory an account, and belongs to one thread.
+ */
+public final class SyntheticLedger {
+    public static final long FIRST_HEIGHT = 1;
+
+    private static final Hash BEFORE_FIRST = new Hash(0, 0, 0, 0);
+    private static final long FIRST_TIME_SECONDS = 1_800_000_000;
+
+    private final LedgerSettings settings;
+    private final Bank bank;
+    private final PaymentMaker maker;
+    private final Branches branches = new Branches();
+    private @Nullable SyntheticBlock head;
+    private int sequence;
+    private int forkBlocksLeft;
+    private long elapsedMillis;
+
+    public SyntheticLedger(LedgerSettings settings) {
+        this.settings = settings;
+        bank = new Bank(settings);
+        maker = new PaymentMaker(settings, bank);
+    }
+
+    public SyntheticBlock next() {
+        var random = new SplittableRandom(Mix.of(settings.seed(), sequence));
+        SyntheticBlock parent = head;
+        Duration delay = Duration.ZERO;
+        if (parent != null && forkBlocksLeft == 0) {
+            long mean = settings.interval().toMillis();
+            delay = Duration.ofMillis(mean + random.nextLong(-mean / 4, mean / 4 + 1));
+            if (random.nextInt(100) < settings.forkPercent()) {
+                parent = branches.drawFork(parent, random).map(this::switchTo).orElse(parent);
+            }
+        }
+        boolean fork = forkBlocksLeft > 0;
+        forkBlocksLeft = Math.max(0, forkBlocksLeft - 1);
+        elapsedMillis += delay.toMillis();
+
+        var name = new SyntheticName(settings, sequence++);
+        Payments payments = maker.fill(name.sequence(), random);
+        var header = new BlockHeader(
+                parent == null ? FIRST_HEIGHT : parent.header().height() + 1,
+                name.hash(),
+                parent == null ? BEFORE_FIRST : parent.header().hash(),
+                FIRST_TIME_SECONDS + elapsedMillis / 1000,
+                payments.size());
+        int parentSequence = parent == null ? -1 : parent.sequence();
+        var block = new SyntheticBlock(
+                name, parentSequence, header, delay, fork, payments, bank.changedBy(payments, parent == null));
+        branches.add(block);
+        head = block;
+        return block;
+    }
+
+    private SyntheticBlock switchTo(Branches.Fork fork) {
+        fork.abandoned().forEach(block -> bank.undo(block.payments()));
+        fork.restored().forEach(block -> bank.redo(block.payments()));
+        maker.offerAgain(fork.abandoned().stream().map(SyntheticBlock::payments).toList());
+        forkBlocksLeft = fork.length();
+        return fork.parent();
+    }
+}

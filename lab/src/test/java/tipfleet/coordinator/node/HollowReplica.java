@@ -1,0 +1,178 @@
+package tipfleet.coordinator.node;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.replica.Confirmation;
+import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.protocol.replica.ReplicaSession;
+import tipfleet.protocol.replica.SessionEffects;
+import tipfleet.runtime.control.CoordinatorLinks;
+import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.MonotonicClock;
+
+/** A replica's real session over real links, with no store: it holds each block within 150 ms of hearing of it. */
+final class HollowReplica implements SessionEffects, AutoCloseable {
+    private static final long SLOWEST_IMPORT_NANOS = 150 * Timing.MILLISECOND;
+
+    final String id;
+    volatile ReadPermit permit;
+    volatile Sources sources = Sources.NONE;
+    /** It neither speaks nor listens, and its sockets stay open. */
+    volatile boolean silent;
+
+    volatile boolean stuck;
+    /** Nothing passes between it and the leader of this term. */
+    volatile long cutOffFromTerm;
+
+    private final ReadMode mode;
+    private final EventLoop loop;
+    private final ReplicaSession session;
+    private final CoordinatorLinks links;
+    private final LongConsumer gaps;
+    private Future<?> timer;
+    private long timerNanos = Timing.NEVER;
+    private long coveredUntil;
+    private Chain newest = Chain.EMPTY;
+
+    /** Tells {@code gaps} how long each spell without leave to answer lasted, in nanoseconds. */
+    HollowReplica(String id, ReadMode mode, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
+        this.id = id;
+        this.mode = mode;
+        this.loop = loop;
+        this.gaps = gaps;
+        this.session = new ReplicaSession(
+                Pretence.peer(id), ThreadLocalRandom.current().nextLong(), mode, Chain.EMPTY, this);
+        this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
+        loop.execute(() -> chainChanged(newest));
+    }
+
+    /** The tip's height if a query would be answered now, and otherwise -1. */
+    long answer() {
+        return switch (mode) {
+            case LEASE -> leasedAnswer();
+            case CONFIRM -> confirmedAnswer();
+        };
+    }
+
+    private long confirmedAnswer() {
+        CompletableFuture<Confirmation> decision = new CompletableFuture<>();
+        loop.execute(() -> handle(now -> session.confirm(decision::complete, now)));
+        return !silent && decision.orTimeout(1, MINUTES).join() instanceof Confirmation.Confirmed(Tip tip)
+                ? tip.block().height()
+                : -1;
+    }
+
+    private long leasedAnswer() {
+        ReadPermit seen = permit;
+        return seen != null && seen.covers(MonotonicClock.nanos())
+                ? seen.tip().block().height()
+                : -1;
+    }
+
+    void reportTrouble(String trouble) {
+        loop.execute(() -> session.troubleChanged(trouble));
+    }
+
+    @Override
+    public void chainChanged(Chain chain) {
+        if (!stuck) {
+            boolean imports = chain.head() != null && chain.head().order() == chain.version();
+            newest = chain;
+            loop.schedule(
+                    () -> handle(now -> session.holdingsChanged(Pretence.holdingAll(newest), now)),
+                    imports ? ThreadLocalRandom.current().nextLong(SLOWEST_IMPORT_NANOS) : 0,
+                    NANOSECONDS);
+        }
+    }
+
+    @Override
+    public void permitChanged(ReadPermit next) {
+        long now = MonotonicClock.nanos();
+        ReadPermit old = permit;
+        permit = next;
+        if (old != null && old.notBeforeNanos() <= now) {
+            coveredUntil = Math.min(old.untilNanos(), now);
+        }
+        if (next != null && coveredUntil > 0) {
+            long gap = Math.max(now, next.notBeforeNanos()) - coveredUntil;
+            if (gap > 0) {
+                gaps.accept(gap);
+            }
+            coveredUntil = 0;
+        }
+    }
+
+    @Override
+    public void sourcesChanged(Sources changed) {
+        sources = changed;
+    }
+
+    @Override
+    public void standingChanged(ReplicaState state, Confirmation.Refusal refusal) {}
+
+    @Override
+    public void remember(Chain chain) {}
+
+    @Override
+    public boolean hasFile(BlockInfo block) {
+        return true;
+    }
+
+    @Override
+    public void left() {}
+
+    @Override
+    public void close() {
+        silent = true;
+        links.close();
+    }
+
+    private void receive(Outbox<ToCoordinator> link, ToReplica message) {
+        long term = message.term();
+        if (term != cutOffFromTerm) {
+            Outbox<ToCoordinator> uplink = renewal -> {
+                if (term != cutOffFromTerm) {
+                    link.send(renewal);
+                }
+            };
+            handle(now -> session.receive(uplink, message, now));
+        }
+    }
+
+    private void handle(LongConsumer event) {
+        if (silent) {
+            return;
+        }
+        event.accept(MonotonicClock.nanos());
+        if (session.nextDeadlineNanos() < timerNanos) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            timerNanos = session.nextDeadlineNanos();
+            timer = loop.schedule(
+                    () -> {
+                        timerNanos = Timing.NEVER;
+                        handle(session::tick);
+                    },
+                    Math.max(0, timerNanos - MonotonicClock.nanos()),
+                    NANOSECONDS);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package tipfleet.ingest.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.Receipt;
+import tipfleet.lab.fleet.FleetSettings;
+import tipfleet.lab.fleet.InBothReadModes;
+import tipfleet.lab.fleet.LocalFleet;
+import tipfleet.lab.fleet.LocalNode;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.control.Role;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.storage.blockfile.RandomBlocks;
+
+/** The feed among real processes: it keeps nothing that cannot be rebuilt. */
+@Timeout(180)
+@InBothReadModes
+class FeedIT {
+    @Parameter
+    private ReadMode mode;
+
+    @TempDir
+    Path directory;
+
+    private final RandomBlocks blocks = new RandomBlocks(1, 20, 50);
+    private final Block first = blocks.block(1, new Hash(9, 9, 9, 9), 5);
+    private LocalFleet fleet;
+    private ApiClient api;
+    private FeedClient feed;
+
+    @BeforeEach
+    void start() throws Exception {
+        fleet = LocalFleet.start(
+                FleetSettings.onFreePorts(directory.resolve("fleet"), 2, 1).withTipRead(mode));
+        api = new ApiClient(fleet.credentials());
+        feed = new FeedClient(api, fleet.feed().url());
+        feed.publishAndAwaitTip(first);
+    }
+
+    @AfterEach
+    void stop() {
+        api.close();
+        fleet.close();
+    }
+
+    @Test
+    void aFeedThatDiesBetweenRegisteringAndSendingWedgesNothing() throws Exception {
+        Block kept = blocks.child(first, 5);
+        publishUnsentAndKillTheFeed(kept);
+        fleet.feed().start();
+        assertThat(feed.ledger().missing()).isEmpty();
+        assertThat(feed.publishAndAwaitTip(blocks.child(kept, 5)).status()).isEqualTo(Receipt.Status.TIP);
+
+        Block lost = blocks.child(kept, 5);
+        publishUnsentAndKillTheFeed(lost);
+        wipeAndStartTheFeed();
+        assertThat(feed.ledger().missing()).containsExactly(lost.hash());
+        assertThat(feed.publishAndAwaitTip(lost).status()).isEqualTo(Receipt.Status.TIP);
+    }
+
+    @Test
+    void aWipedFeedStillKnowsBlocksThatTheCoordinatorHasForgotten() throws Exception {
+        Block head = first;
+        while (head.height() < 100) {
+            head = blocks.child(head, 1);
+            feed.publish(head);
+        }
+        feed.publishAndAwaitTip(head);
+        fleet.feed().kill();
+        wipeAndStartTheFeed();
+        Block reused = new Block(101, first.hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
+
+        assertThat(feed.publish(first).status()).isEqualTo(Receipt.Status.TIP);
+        assertThatThrownBy(() -> feed.publish(reused)).hasMessageContaining("conflicting_block");
+        assertThat(feed.ledger().head()).isEqualTo(head.header());
+    }
+
+    private void publishUnsentAndKillTheFeed(Block block) throws Exception {
+        for (LocalNode replica : fleet.nodes(Role.REPLICA)) {
+            replica.pause();
+        }
+        feed.publish(block);
+        fleet.feed().kill();
+        for (LocalNode replica : fleet.nodes(Role.REPLICA)) {
+            replica.resume();
+        }
+    }
+
+    private void wipeAndStartTheFeed() throws Exception {
+        Files.move(fleet.feed().data(), directory.resolve("lost"));
+        fleet.feed().start();
+    }
+}

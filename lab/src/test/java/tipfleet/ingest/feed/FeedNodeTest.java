@@ -1,0 +1,334 @@
+package tipfleet.ingest.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.Receipt;
+import tipfleet.ingest.publish.RefusedException;
+import tipfleet.lab.fleet.FreePorts;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Ports;
+import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.blockjson.BlockJson;
+
+class FeedNodeTest {
+    private static final Duration EVENTUALLY = Duration.ofSeconds(20);
+    private static final int MAX_REQUEST_BYTES = 300_000;
+
+    @TempDir
+    Path directory;
+
+    private final Network network = Network.loopback(Credentials.generate());
+    private final ApiClient api = network.apiClient();
+    private final RandomBlocks blocks = new RandomBlocks(1, 20, 50);
+    private final Block first = blocks.block(100, new Hash(9, 9, 9, 9), 5);
+    private final FakeCoordinator coordinator = new FakeCoordinator(network);
+    private FeedNode feed;
+    private Path data;
+    private URI url;
+    private FeedClient client;
+
+    @BeforeEach
+    void start() throws Exception {
+        startFeed("feed");
+        client.publish(first);
+    }
+
+    @AfterEach
+    void stop() {
+        api.close();
+        feed.close();
+        coordinator.close();
+    }
+
+    @Test
+    void postingAgainInEitherFormNeverMovesTheHead() throws Exception {
+        Block second = withEthereum(blocks.child(first, 5), "{ \"b\": 1, \"a\": 2 }");
+        Block rival = blocks.child(first, 5);
+        client.publish(second);
+        client.publish(rival);
+
+        assertThat(client.publishJson(json(withEthereum(second, "{\"a\":2,\"b\":1}")), false))
+                .isEqualTo(new Receipt(101, second.hash(), Receipt.Status.ACCEPTED));
+        assertThat(client.ledger().head()).isEqualTo(rival.header());
+    }
+
+    @Test
+    void aRefusedBlockIsExplainedAndLeavesNothingStored() throws Exception {
+        List<Path> before = files();
+        Block child = blocks.child(first, 2);
+        Block repeats = new Block(
+                101,
+                child.hash(),
+                first.hash(),
+                0,
+                List.of(child.transactions().getFirst(), child.transactions().getFirst()),
+                List.of(),
+                Bytes.EMPTY);
+
+        assertRefused(() -> client.publish(blocks.child(child, 1)), 409, "unknown_parent");
+        assertRefused(() -> client.publish(withEthereum(first, "{\"other\":1}")), 409, "conflicting_block");
+        assertRefused(() -> client.publish(blocks.block(105, first.hash(), 1)), 400, "height: 105");
+        assertRefused(() -> client.publishJson(json(repeats), false), 400, "transactions[1].hash");
+        assertRefused(() -> client.publishJson("{\"height\": []}".getBytes(UTF_8), false), 400, "height: expected");
+        assertRefused(() -> client.publish(withEthereum(child, "[1]")), 400, "ethereum");
+        assertRefused(() -> client.publishJson(new byte[MAX_REQUEST_BYTES + 1], false), 413, "too_large");
+        try (ApiClient stranger = new ApiClient(Credentials.generate())) {
+            assertRefused(() -> new FeedClient(stranger, url).publish(child), 401, "unauthorized");
+        }
+
+        assertThat(files()).isEqualTo(before);
+        assertThat(client.ledger().head()).isEqualTo(first.header());
+    }
+
+    @Test
+    void aBodyOfUnknownLengthIsCutOffAtTheLimit() {
+        byte[] spaces = " ".repeat(2 * MAX_REQUEST_BYTES).getBytes(UTF_8);
+        HttpRequest.Builder chunked = HttpRequest.newBuilder(url.resolve("/v1/blocks"))
+                .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(spaces)));
+
+        assertThatThrownBy(() -> api.send(chunked, Map.class, EVENTUALLY)).hasMessageContaining("over the limit");
+    }
+
+    @Test
+    void aPublisherThatIsTooFarAheadGetsInOnceTheTipMoves() throws Exception {
+        Block head = first;
+        for (int ahead = 1; ahead < FakeCoordinator.MAX_AHEAD; ahead++) {
+            head = blocks.child(head, 1);
+            client.publish(head);
+        }
+        Block next = blocks.child(head, 1);
+        assertThatThrownBy(() -> client.publish(next)).hasMessageContaining("too_far_ahead");
+        assertThat(files()).hasSize(FakeCoordinator.MAX_AHEAD);
+
+        Future<Receipt> patient = inBackground(() -> new FeedClient(api, url).publish(next));
+        coordinator.moveTip(first.hash());
+
+        assertThat(patient).succeedsWithin(EVENTUALLY);
+    }
+
+    @Test
+    void waitingEndsWhenTheBlockOrANewerOneIsTheTip() throws Exception {
+        Block loser = blocks.child(first, 1);
+        Block winner = blocks.child(first, 1);
+        Future<Receipt> ancestor = inBackground(() -> client.publishAndAwaitTip(first));
+        Future<Receipt> abandoned = inBackground(() -> client.publishAndAwaitTip(loser));
+        await().atMost(EVENTUALLY).until(() -> coordinator.chain().find(loser.hash()) != null);
+        client.publish(winner);
+        assertThat(ancestor).isNotDone();
+        assertThat(abandoned).isNotDone();
+
+        long committedNanos = System.nanoTime();
+        coordinator.moveTip(winner.hash());
+
+        assertThat(ancestor.get().status()).isEqualTo(Receipt.Status.TIP);
+        assertThat(System.nanoTime() - committedNanos).isGreaterThan(FakeCoordinator.HANDOVER_NANOS);
+        assertThat(abandoned.get().status()).isEqualTo(Receipt.Status.ABANDONED);
+    }
+
+    @Test
+    void blocksOlderThanTheCoordinatorRemembersAreStillKnown() throws Exception {
+        List<Block> served = serve(80);
+        Block old = served.get(1);
+        Block head = served.getLast();
+        assertThat(coordinator.chain().known(old.hash())).isNull();
+        Block reused = new Block(head.height() + 1, old.hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
+
+        assertThat(client.publishAndAwaitTip(old).status()).isEqualTo(Receipt.Status.TIP);
+        assertThat(client.publish(served.get(70)).status()).isEqualTo(Receipt.Status.TIP);
+        assertRefused(() -> client.publish(withEthereum(old, "{\"other\":1}")), 409, "conflicting_block");
+        assertRefused(() -> client.publish(reused), 409, "conflicting_block");
+        assertRefused(() -> client.publish(blocks.child(old, 1)), 409, "fork_too_deep");
+        coordinator.replicaKnowsHistory = false;
+        assertThatThrownBy(() -> client.publish(reused)).hasMessageContaining("replicas_away");
+
+        assertThat(client.ledger().head()).isEqualTo(head.header());
+    }
+
+    @Test
+    void aWipedFeedSaysWhatItLacksAndPostingRestoresIt() throws Exception {
+        Block second = blocks.child(first, 3);
+        client.publish(second);
+        feed.close();
+        startFeed("wiped");
+        assertThat(client.ledger().missing()).containsExactly(first.hash(), second.hash());
+
+        client.publish(first);
+
+        assertThat(client.ledger().missing()).containsExactly(second.hash());
+        assertThat(client.ledger().head()).isEqualTo(second.header());
+    }
+
+    @Test
+    void itRemembersHowFarTheChainHadComeAndHowManyReplicasThereWereUnlessThatFileIsDamaged() throws Exception {
+        feed.close();
+        startFeed("feed");
+        assertRemembers(coordinator.chain().version(), 2);
+
+        feed.close();
+        Files.write(data.resolve("memory"), new byte[] {-1, 0});
+        startFeed("feed");
+        assertRemembers(0, 0);
+    }
+
+    @Test
+    void theCountThatRelease020StoredIsKept() throws Exception {
+        feed.close();
+        Files.delete(data.resolve("memory"));
+        Files.writeString(data.resolve("replicas"), "7\n");
+
+        startFeed("feed");
+
+        assertRemembers(0, 7);
+    }
+
+    private void assertRemembers(long chainVersion, int replicas) {
+        assertThat(coordinator.lastSubscription().chainVersion()).isEqualTo(chainVersion);
+        assertThat(coordinator.lastSubscription().replicas()).isEqualTo(replicas);
+    }
+
+    @Test
+    void aRegistrationWhoseAnswerIsLostInAnElectionStillSucceeds() {
+        Block second = blocks.child(first, 3);
+        coordinator.losesAnswers = true;
+        Future<Receipt> posting = inBackground(() -> client.publish(second));
+        await().atMost(EVENTUALLY).until(() -> coordinator.chain().find(second.hash()) != null);
+
+        coordinator.elect();
+
+        assertThat(posting).succeedsWithin(EVENTUALLY);
+    }
+
+    @Test
+    void aCoordinatorThatCameBackOnOldDisksIsFollowed() throws Exception {
+        Block lost = goBackBeforeSecondBlock(true);
+
+        await().atMost(EVENTUALLY)
+                .ignoreExceptions()
+                .until(() -> client.ledger().head(), first.header()::equals);
+        client.publish(lost);
+
+        assertThat(client.ledger().head()).isEqualTo(lost.header());
+        assertThat(coordinator.chain().blocks()).hasSize(2);
+    }
+
+    @Test
+    void aDeposedLeadersOlderChainIsNotBelieved() throws Exception {
+        goBackBeforeSecondBlock(false);
+
+        assertThatThrownBy(client::ledger).hasMessageContaining("coordinator_away");
+    }
+
+    @Test
+    void withoutTheCoordinatorTheFeedIsUnreadyAndAsksForARetry() throws Exception {
+        URI ready = url.resolve("/health/ready");
+        assertThat(api.get(ready, Map.class, EVENTUALLY).get("status")).isEqualTo("ready");
+
+        coordinator.close();
+
+        assertThatThrownBy(() -> client.publish(blocks.child(first, 1))).hasMessageContaining("coordinator_away");
+        assertThatThrownBy(() -> api.get(ready, Map.class, EVENTUALLY)).hasMessageContaining("not ready");
+    }
+
+    /** Publishes a block in term 2, and returns it once the feed has turned to a leader of term 1 that lacks it. */
+    private Block goBackBeforeSecondBlock(boolean withQuorum) throws Exception {
+        Chain old = coordinator.chain();
+        Block second = blocks.child(first, 1);
+        coordinator.elect();
+        client.publish(second);
+        int subscriptions = coordinator.subscriptions();
+        coordinator.hasQuorum = withQuorum;
+        coordinator.goBackTo(1, old);
+        await().atMost(EVENTUALLY).until(() -> coordinator.subscriptions() > subscriptions);
+        return second;
+    }
+
+    private void startFeed(String folder) throws IOException {
+        int port = FreePorts.findRange(Ports.PER_NODE);
+        data = directory.resolve(folder);
+        feed = FeedNode.start(new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES), network);
+        url = api.uri(network.advertised(port), "");
+        client = new FeedClient(api, url, Duration.ZERO);
+        await("the feed has the chain")
+                .atMost(EVENTUALLY)
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptionsInstanceOf(ApiException.class)
+                .until(() -> api.get(url.resolve("/health/ready"), Map.class, EVENTUALLY), _ -> true);
+    }
+
+    private List<Block> serve(int count) throws Exception {
+        List<Block> served = new ArrayList<>(List.of(first));
+        while (served.size() < count) {
+            served.add(blocks.child(served.getLast(), 1));
+            client.publish(served.getLast());
+            coordinator.moveTip(served.getLast().hash());
+        }
+        return served;
+    }
+
+    private List<Path> files() throws IOException {
+        try (Stream<Path> files = Files.list(data.resolve("blocks"))) {
+            return files.sorted().toList();
+        }
+    }
+
+    private static void assertRefused(ThrowingCallable post, int status, String text) {
+        assertThatThrownBy(post)
+                .hasMessageContaining(text)
+                .isInstanceOfSatisfying(
+                        RefusedException.class, e -> assertThat(e.status()).isEqualTo(status));
+    }
+
+    private static Future<Receipt> inBackground(Callable<Receipt> post) {
+        FutureTask<Receipt> task = new FutureTask<>(post);
+        Thread.startVirtualThread(task);
+        return task;
+    }
+
+    private static Block withEthereum(Block b, String member) {
+        return new Block(
+                b.height(),
+                b.hash(),
+                b.parent(),
+                b.time(),
+                b.transactions(),
+                b.accounts(),
+                Bytes.wrap(member.getBytes(UTF_8)));
+    }
+
+    private static byte[] json(Block block) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        BlockJson.write(block, out);
+        return out.toByteArray();
+    }
+}

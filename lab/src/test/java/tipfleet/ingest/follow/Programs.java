@@ -1,0 +1,49 @@
+package tipfleet.ingest.follow;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.Installation;
+import tipfleet.lab.fleet.LocalFleet;
+
+/** The programs that these tests run. */
+final class Programs {
+    /** The npm project with the wallet test and anvil. */
+    static final Path WALLETS = Path.of(System.getProperty("tipfleet.home", "."), "lab/src/test/wallets");
+
+    private Programs() {}
+
+    /** Starts {@code tipfleet follow} for a local fleet. */
+    static Child follower(LocalFleet fleet, Object rpc, String... options) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of("--rpc", rpc.toString()));
+        arguments.addAll(List.of(options));
+        return startBeside(fleet, Installation.command("tool", "follow"), arguments);
+    }
+
+    /** It listens on the fleet's balancer port. */
+    static Child gateway(LocalFleet fleet) throws IOException {
+        List<String> arguments = List.of("--port=" + fleet.settings().balancerPort());
+        return startBeside(fleet, Installation.command("gateway", "gateway"), arguments);
+    }
+
+    private static Child startBeside(LocalFleet fleet, List<String> program, List<String> arguments)
+            throws IOException {
+        Path folder = fleet.settings().directory();
+        List<String> command = new ArrayList<>(program);
+        command.addAll(List.of("--dir", folder.toString()));
+        command.addAll(arguments);
+        return Child.start(folder, new ProcessBuilder(command));
+    }
+
+    /** The binary for this platform, from its npm package. */
+    static Path anvil() throws IOException {
+        try (var packages = Files.newDirectoryStream(WALLETS.resolve("node_modules/@foundry-rs"), "anvil-*")) {
+            return packages.iterator().next().resolve("bin/anvil");
+        } catch (IOException e) {
+            throw new IOException("anvil is missing: run `npm ci --ignore-scripts` in " + WALLETS, e);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package tipfleet.lab.bench;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** How far some nodes' counters have risen, in all, since this was made. */
+final class MetricsSince {
+    private final List<URI> nodes;
+    private final String before;
+
+    MetricsSince(List<URI> nodes) throws IOException {
+        this.nodes = nodes;
+        before = scrape();
+    }
+
+    double rise(String series) throws IOException {
+        return sum(scrape(), series) - sum(before, series);
+    }
+
+    private String scrape() throws IOException {
+        var text = new StringBuilder();
+        for (URI node : nodes) {
+            try (InputStream body = node.resolve("/metrics").toURL().openStream()) {
+                text.append(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+            }
+        }
+        return text.toString();
+    }
+
+    /** Not a number if no node has that series. */
+    private static double sum(String text, String series) {
+        return text.lines()
+                .filter(line -> line.startsWith(series + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .reduce(Double::sum)
+                .orElse(Double.NaN);
+    }
+}

@@ -1,0 +1,62 @@
+package tipfleet.lab.bench;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Consumer;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Transport;
+import tipfleet.serving.query.QueryLimits;
+import tipfleet.serving.query.QueryServer;
+import tipfleet.serving.query.TipGate;
+import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.DamagedDataException;
+import tipfleet.storage.store.Snapshot;
+import tipfleet.storage.store.StoreSettings;
+
+/** The real store and query server with no coordinator, lease or clock: the yardstick for what the tip check costs. */
+record UncheckedServer(Admitted admitted) implements TipGate {
+    /** Takes a copy of a replica's data folder, the block to answer from, and a port. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        BlockStore store = BlockStore.open(Path.of(arguments[0]), StoreSettings.DEFAULT, () -> {});
+        while (store.recover()) {
+            // Each call does one step.
+        }
+        BlockInfo block = Objects.requireNonNull(store.info(Hash.parse(arguments[1])));
+        Snapshot snapshot = Objects.requireNonNull(store.pin(block.hash(), block.height()));
+        QueryServer.start(
+                new Endpoint("127.0.0.1", Integer.parseInt(arguments[2])),
+                QueryLimits.DEFAULT,
+                new UncheckedServer(new Admitted(new Tip(1, block, block.height()), snapshot)),
+                new JsonRpc(),
+                new PrometheusRegistry(),
+                Transport.eventLoops("query", 1));
+        Thread.currentThread().join();
+    }
+
+    @Override
+    public Admitted tryAdmit() {
+        admitted.snapshot().tryRetain();
+        return admitted;
+    }
+
+    @Override
+    public void admit(Consumer<Admission> callback) {
+        callback.accept(tryAdmit());
+    }
+
+    @Override
+    public boolean ready() {
+        return true;
+    }
+
+    @Override
+    public void damaged(DamagedDataException cause) {
+        throw cause;
+    }
+}

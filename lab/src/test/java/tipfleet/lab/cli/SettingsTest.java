@@ -1,0 +1,74 @@
+package tipfleet.lab.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+
+class SettingsTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFlagBeatsTheEnvironmentWhichBeatsTheFile() throws IOException {
+        String file = write("replicas=1\nseed=1\nbase-port=1\n");
+
+        CommandSpec up = parse(
+                Map.of("TIPFLEET_SEED", "2", "TIPFLEET_BASE_PORT", "2"), "up", "--config", file, "--base-port", "3");
+
+        assertThat(up.findOption("--replicas").<Integer>getValue()).isEqualTo(1);
+        assertThat(up.findOption("--seed").<Long>getValue()).isEqualTo(2);
+        assertThat(up.findOption("--base-port").<Integer>getValue()).isEqualTo(3);
+    }
+
+    @Test
+    void aFileSavedOnWindowsMeansTheSame() throws IOException {
+        String file = write("\uFEFFblock-size = 25 mb \r\n# a comment\r\n\r\nblock-interval: 1.5S\t\r\n");
+
+        CommandSpec up = parse(Map.of("TIPFLEET_CONFIG", file), "up");
+
+        assertThat(up.findOption("--block-size").<Long>getValue()).isEqualTo(25_000_000);
+        assertThat(up.findOption("--block-interval").<Duration>getValue()).isEqualTo(Duration.ofMillis(1500));
+    }
+
+    @Test
+    void aFileCanGiveTheRequiredOptions() throws IOException {
+        String file = write("id=r\ndata=d\ncredentials=c\nport=7100\ncoordinators=c0=localhost:7000\n");
+
+        assertThat(parse(Map.of(), "replica", "--config", file)
+                        .findOption("--port")
+                        .<Integer>getValue())
+                .isEqualTo(7100);
+    }
+
+    @Test
+    void aMisspeltOrBadSettingIsNamed() throws IOException {
+        String misspelt = write("replcias=3\n");
+        assertThatThrownBy(() -> parse(Map.of(), "up", "--config", misspelt))
+                .isInstanceOf(ParameterException.class)
+                .hasMessageContaining("replcias");
+
+        String bad = write("block-size=big\n");
+        assertThatThrownBy(() -> parse(Map.of(), "up", "--config", bad))
+                .isInstanceOf(ParameterException.class)
+                .hasMessageContaining("--block-size")
+                .hasMessageContaining("25MB");
+    }
+
+    private String write(String text) throws IOException {
+        return Files.writeString(Files.createTempFile(folder, "settings", ".conf"), text)
+                .toString();
+    }
+
+    private static CommandSpec parse(Map<String, String> environment, String... args) {
+        return LabMain.commandLine(environment).parseArgs(args).subcommand().commandSpec();
+    }
+}

@@ -1,0 +1,105 @@
+package tipfleet.lab.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
+import tipfleet.lab.model.PlainLedger;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.runtime.net.Transport;
+
+/** Serves a {@link PlainLedger} over HTTP, or misbehaves on demand. */
+final class FakeReplica implements AutoCloseable {
+    enum Mood {
+        HONEST,
+        REFUSING,
+        /** Takes connections and requests, and never responds, like a paused process. */
+        SILENT,
+        /** Passes its health check, and closes the connection on any query. */
+        HANGING_UP,
+        /** Reports failed payments as successes. */
+        LYING
+    }
+
+    private final PlainLedger ledger;
+    private final EventLoopGroup loop = Transport.eventLoops("fake-replica", 1);
+    private final Channel listener;
+    final AtomicInteger answers = new AtomicInteger();
+    volatile Mood mood = Mood.HONEST;
+    volatile int tip;
+
+    FakeReplica(PlainLedger ledger, int tip) {
+        this.ledger = ledger;
+        this.tip = tip;
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        listener = Transport.bind(
+                loop,
+                address,
+                channel -> channel.pipeline()
+                        .addLast(new HttpServerCodec(), new SimpleChannelInboundHandler<HttpRequest>() {
+                            @Override
+                            protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+                                serve(channel, request.uri());
+                            }
+                        }));
+    }
+
+    URI url() {
+        return URI.create("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+    }
+
+    @Override
+    public void close() {
+        Transport.stop(loop);
+    }
+
+    private void serve(Channel channel, String path) {
+        Mood now = mood;
+        if (now == Mood.SILENT) {
+            return;
+        }
+        if (now == Mood.REFUSING) {
+            var refusal = response(503, "{\"error\":{\"code\":\"no_tip\",\"message\":\"later\",\"retryable\":true}}");
+            refusal.headers().set("Retry-After", 1);
+            channel.writeAndFlush(refusal);
+        } else if (path.equals("/health/ready")) {
+            channel.writeAndFlush(response(200, "{}"));
+        } else if (now == Mood.HANGING_UP) {
+            channel.close();
+        } else {
+            channel.writeAndFlush(answer(path, now == Mood.LYING));
+        }
+    }
+
+    private FullHttpResponse answer(String path, boolean lying) {
+        int sequence = tip;
+        Block block = ledger.block(sequence);
+        PlainLedger.Answer answer = ledger.answer(path, block);
+        String body = answer.body().toString();
+        var response = response(answer.status(), lying ? body.replace("failed", "success") : body);
+        response.headers().set("Ledger-Block", block.height() + ":" + block.hash());
+        response.headers().set("Ledger-Epoch", sequence);
+        answers.incrementAndGet();
+        return response;
+    }
+
+    private static FullHttpResponse response(int status, String body) {
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.copiedBuffer(body, UTF_8));
+        response.headers().set("Content-Length", response.content().readableBytes());
+        return response;
+    }
+}

@@ -1,0 +1,187 @@
+package tipfleet.lab.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.lab.load.FakeReplica.Mood;
+import tipfleet.lab.model.PlainLedger;
+import tipfleet.lab.record.Attempt;
+import tipfleet.lab.record.Entry;
+import tipfleet.lab.record.RecordReader;
+import tipfleet.lab.record.Reply;
+import tipfleet.lab.report.Count;
+import tipfleet.lab.report.Report;
+import tipfleet.lab.report.Results;
+import tipfleet.lab.synthetic.LedgerSettings;
+import tipfleet.runtime.os.SetupException;
+
+@Timeout(90)
+class LoadRunTest {
+    private static final int RATE = 300;
+    private static final PlainLedger LEDGER =
+            new PlainLedger(LedgerSettings.of(5, 6_000, Duration.ofSeconds(2)).withForkPercent(30), 40);
+    private static final Patience PATIENT =
+            new Patience(Duration.ofMillis(100), Duration.ofSeconds(20), Duration.ofSeconds(30));
+
+    private final FakeReplica first = new FakeReplica(LEDGER, 30);
+    private final FakeReplica second = new FakeReplica(LEDGER, 30);
+    private final List<URI> urls = List.of(first.url(), second.url());
+    private final Results results = new Results();
+
+    @AfterEach
+    void stopReplicas() {
+        first.close();
+        second.close();
+    }
+
+    @Test
+    void honestReplicasGetTheScheduledRateAndNoComplaint() throws Exception {
+        Report report = run(settings(2, PATIENT, null), () -> {});
+
+        assertThat(report.everyAnswerRight()).isTrue();
+        assertThat(report.whole().count(Count.FAILED)).isZero();
+        assertThat(report.whole().count(Count.ANSWERED)).isCloseTo(2 * RATE, withinPercentage(15));
+        assertThat(second.answers).hasPositiveValue();
+    }
+
+    @Test
+    void aReplicaThatRefusesHangsUpOrFallsSilentFailsNoRequest() throws Exception {
+        Report report = runUntilDone(settings(600, PATIENT, null), () -> {
+            for (Mood trouble : List.of(Mood.REFUSING, Mood.HANGING_UP, Mood.SILENT)) {
+                awaitAnswers(second, 20);
+                second.mood = trouble;
+                awaitAnswers(first, 100);
+                second.mood = Mood.HONEST;
+            }
+        });
+
+        assertThat(report.whole().counts())
+                .containsKeys(Count.REFUSED, Count.BROKEN, Count.SLOW, Count.RETRIES)
+                .doesNotContainKeys(Count.FAILED, Count.WRONG);
+        assertThat(report.whole().servingPercent()).isLessThan(100);
+    }
+
+    @Test
+    void whenEveryReplicaRefusesEveryScheduledRequestStillCountsAsAnInfiniteWait() throws Exception {
+        var hasty = new Patience(Duration.ofMillis(100), Duration.ofMillis(200), Duration.ofMillis(200));
+
+        Report report = run(settings(2, hasty, null), () -> {
+            first.mood = Mood.REFUSING;
+            second.mood = Mood.REFUSING;
+        });
+
+        assertThat(report.whole().count(Count.FAILED)).isCloseTo(2 * RATE, withinPercentage(15));
+        assertThat(report.whole().worstP99().millis()).isInfinite();
+        assertThat(report.whole().longestGapMillis()).isEqualTo(2000);
+    }
+
+    @Test
+    void aWrongBodyIsCaughtAndItsReplicaNamed() throws Exception {
+        Report report = runUntilDone(settings(600, PATIENT, null), () -> {
+            second.mood = Mood.LYING;
+            awaitAnswers(second, 300);
+        });
+
+        assertThat(report.wrong()).isPositive();
+        assertThat(report.whole().waitMillis().max()).isInfinite();
+        assertThat(report.problems().getFirst())
+                .contains("status is \"success\", not \"failed\"", second.url().toString());
+    }
+
+    @Test
+    void aReplicaOneBlockBehindIsCaughtAsStale() throws Exception {
+        Report report = runUntilDone(settings(600, PATIENT, null), () -> {
+            first.tip = 31;
+            awaitAnswers(first, 20);
+            awaitAnswers(second, 20);
+        });
+
+        assertThat(report.stale()).isPositive();
+        assertThat(report.wrong()).isZero();
+    }
+
+    @Test
+    void theRecordHasEveryAnswerAndItsChainsVisitAReplicaThatIsNotReady(@TempDir Path folder) throws Exception {
+        var recording = new LoadSettings.Recording(folder, "here", Duration.ZERO, 1);
+
+        Report report = run(settings(2, PATIENT, recording), () -> second.mood = Mood.REFUSING);
+
+        List<Attempt> attempts = attempts(folder);
+        List<Attempt> chain =
+                attempts.stream().filter(each -> each.chain() == 1).toList();
+        assertThat(attempts.stream().filter(each -> each.last() && each.verdict() == Attempt.Verdict.RIGHT))
+                .hasSizeGreaterThanOrEqualTo((int) report.whole().count(Count.ANSWERED));
+        assertThat(chain).anyMatch(read -> read.reply() instanceof Reply.Refusal);
+        for (int i = 1; i < chain.size(); i++) {
+            assertThat(chain.get(i).sentMicros())
+                    .isGreaterThanOrEqualTo(chain.get(i - 1).receivedMicros());
+        }
+    }
+
+    @Test
+    void aStartTimeLongPastIsAnErrorAndNotAnEmptyRun() {
+        var workload = Workload.standard(RATE, Duration.ofSeconds(1), Duration.ZERO);
+        var late = new LoadSettings(urls, workload, 1, 1, PATIENT, Instant.EPOCH, null);
+
+        assertThatThrownBy(() -> run(late, () -> {}))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("already over");
+    }
+
+    private LoadSettings settings(int seconds, Patience patience, LoadSettings.Recording recording) {
+        var workload = Workload.standard(RATE, Duration.ofSeconds(seconds), Duration.ZERO);
+        return new LoadSettings(urls, workload, 1, 2, patience, null, recording);
+    }
+
+    private Report run(LoadSettings settings, Runnable beforeStart) throws Exception {
+        try (var ledger = FollowedLedger.of(urls, settings.timeToEnd())) {
+            beforeStart.run();
+            try (var run = LoadRun.start(settings, ledger, results.newSource()::add)) {
+                run.await();
+            }
+        }
+        return results.report(List.of());
+    }
+
+    private Report runUntilDone(LoadSettings settings, Runnable story) throws Exception {
+        try (var ledger = FollowedLedger.of(urls, settings.timeToEnd());
+                var _ = LoadRun.start(settings, ledger, results.newSource()::add)) {
+            story.run();
+        }
+        return results.report(List.of());
+    }
+
+    private static void awaitAnswers(FakeReplica replica, int more) {
+        int goal = replica.answers.get() + more;
+        await().atMost(Duration.ofSeconds(40)).until(() -> replica.answers.get() >= goal);
+    }
+
+    private static List<Attempt> attempts(Path folder) throws IOException {
+        var attempts = new ArrayList<Attempt>();
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                try (var reader = new RecordReader(file)) {
+                    for (Entry entry = reader.next(); entry != null; entry = reader.next()) {
+                        attempts.add((Attempt) entry);
+                    }
+                }
+            }
+        }
+        return attempts;
+    }
+}

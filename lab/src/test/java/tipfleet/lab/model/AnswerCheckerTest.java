@@ -1,0 +1,163 @@
+package tipfleet.lab.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import tipfleet.lab.synthetic.Derived;
+import tipfleet.lab.synthetic.LedgerSettings;
+import tipfleet.lab.synthetic.Payments;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+class AnswerCheckerTest {
+    private static final int BLOCKS = 120;
+    private static final LedgerSettings SETTINGS = LedgerSettings.of(11, 6_000, Duration.ofSeconds(2))
+            .withForkPercent(30)
+            .withAccounts(400);
+    private static final Derived NAMES = new Derived(SETTINGS.seed());
+    private static final Query BUSY_HISTORY = new Query.History(NAMES.address(0), 3, null);
+
+    private final PlainLedger plain = new PlainLedger(SETTINGS, BLOCKS);
+    private final LedgerModel model = new LedgerModel(SETTINGS);
+    private final AnswerChecker checker = new AnswerChecker(model);
+    private final Random random = new Random(1);
+
+    @Test
+    void theModelAgreesWithAPlainScanAtEveryBlockOfEveryBranch() {
+        var nextPages = new ArrayDeque<Query>();
+        var seen = new HashSet<String>();
+        for (int tip = 0; tip < 2 * BLOCKS; tip++) {
+            var queries = new ArrayList<>(nextPages.stream().limit(20).toList());
+            nextPages.clear();
+            for (int i = 0; i < 8; i++) {
+                queries.addAll(0, oneOfEachKind(tip % BLOCKS));
+            }
+            for (Query query : queries) {
+                PlainLedger.Answer answer = plain.answer(query.path(), plain.block(tip % BLOCKS));
+                Verdict verdict = check(query, tip % BLOCKS, answer.status(), answer.bytes());
+                assertThat(verdict).as("%s at %d", query.path(), tip).isInstanceOf(Verdict.Right.class);
+                if (verdict instanceof Verdict.Right(var next) && next != null) {
+                    nextPages.push(next);
+                }
+                seen.add(query.getClass().getSimpleName() + " " + answer.status());
+            }
+        }
+
+        assertThat(seen)
+                .contains("Transaction 200", "Transaction 404", "BlockByHash 200", "BlockByHash 404")
+                .contains("BlockByHeight 404", "History 200", "History 409", "BlockTransactions 409");
+    }
+
+    @Test
+    void anyChangedByteOutsideTheCursorAndTheMessageIsCaught() {
+        var queries = new ArrayList<>(oneOfEachKind(50));
+        queries.add(new Query.BlockByHeight(9999));
+        for (Query query : queries) {
+            PlainLedger.Answer answer = plain.answer(query.path(), plain.block(50));
+            String body = answer.body().toString();
+            String free = answer.body()
+                    .at("/data/next")
+                    .stringValue(answer.body().at("/error/message").stringValue(""));
+            int freeAt = body.lastIndexOf(free);
+            for (int at = 0; at < body.length(); at++) {
+                byte[] changed = answer.bytes();
+                changed[at] ^= 1;
+                if (at < freeAt || at >= freeAt + free.length()) {
+                    assertThat(check(query, 50, answer.status(), changed))
+                            .as(() -> new String(changed, UTF_8))
+                            .isInstanceOf(Verdict.Wrong.class);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aTrueAnswerFromAnotherBlockIsWrong() {
+        ObjectNode older = plain.answer(BUSY_HISTORY.path(), plain.block(20)).body();
+
+        assertThat(checkEdited(body -> body.set("data", older.get("data")))).isInstanceOf(Verdict.Wrong.class);
+    }
+
+    @Test
+    void theVerdictSaysWhatDiffers() {
+        assertThat(checkEdited(body -> items(body).remove(1)))
+                .isEqualTo(new Verdict.Wrong("body.data.items has 2 items, not 3"));
+        assertThat(checkEdited(body -> ((ObjectNode) items(body).get(2)).remove("status")))
+                .isEqualTo(new Verdict.Wrong("body.data.items[2].status is missing, not \"success\""));
+        assertThat(checkEdited(body -> data(body).putNull("next"))).isInstanceOf(Verdict.Wrong.class);
+        assertThat(checkEdited(body -> data(body).put("next", "a&b")))
+                .isEqualTo(new Verdict.Wrong("the cursor is not URL-safe"));
+        assertThat(check(BUSY_HISTORY, 50, 404, new byte[0]))
+                .isEqualTo(new Verdict.Wrong("the status is 404, not 200"));
+        assertThat(check(BUSY_HISTORY, 50, 200, new byte[0])).isInstanceOf(Verdict.Wrong.class);
+    }
+
+    @Test
+    void membersMayBeAddedAndReordered() {
+        Verdict verdict = checkEdited(body -> {
+            body.set("block", body.remove("block"));
+            data(body).put("note", "new in this version");
+        });
+
+        assertThat(verdict).isEqualTo(checkEdited(body -> {})).isInstanceOf(Verdict.Right.class);
+    }
+
+    @Test
+    void blocksOfAnotherLedgerAreUnknown() {
+        Hash foreign = new PlainLedger(SETTINGS.withForkPercent(31), 1).block(0).hash();
+
+        assertThat(model.block(foreign)).isNull();
+        assertThat(model.block(plain.block(7).hash()).header())
+                .isEqualTo(plain.block(7).header());
+    }
+
+    private Verdict checkEdited(Consumer<ObjectNode> edit) {
+        PlainLedger.Answer answer = plain.answer(BUSY_HISTORY.path(), plain.block(50));
+        edit.accept(answer.body());
+        return check(BUSY_HISTORY, 50, answer.status(), answer.bytes());
+    }
+
+    private Verdict check(Query query, int tip, int status, byte[] body) {
+        return checker.check(query, model.block(tip), status, body, body.length);
+    }
+
+    private static ObjectNode data(ObjectNode body) {
+        return (ObjectNode) body.get("data");
+    }
+
+    private static ArrayNode items(ObjectNode body) {
+        return (ArrayNode) data(body).get("items");
+    }
+
+    /** Asks about blocks around the tip, on whatever branch, and about ids and accounts that may never have existed. */
+    private List<Query> oneOfEachKind(int tip) {
+        int sequence = Math.clamp(tip + 3 - random.nextInt(15), 0, BLOCKS - 1);
+        Block near = plain.block(sequence);
+        return List.of(
+                new Query.Tip(),
+                new Query.BlockByHeight(near.height() - 1),
+                new Query.BlockByHash(near.hash()),
+                new Query.BlockTransactions(near.height(), random.nextInt(1, 6), null),
+                new Query.Transaction(near.transactions().getFirst().hash()),
+                new Query.Transaction(NAMES.paymentHash(Payments.idOf(sequence, random.nextInt(20)))),
+                new Query.Balance(near.accounts().getLast().address()),
+                new Query.Balances(List.of(anyAddress(), new Address(1, 2, 3), anyAddress())),
+                new Query.History(near.transactions().getLast().from(), random.nextInt(1, 6), null),
+                new Query.History(anyAddress(), Query.DEFAULT_LIMIT, null));
+    }
+
+    private Address anyAddress() {
+        return NAMES.address(random.nextInt(SETTINGS.accounts() + 10));
+    }
+}

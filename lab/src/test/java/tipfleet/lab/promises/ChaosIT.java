@@ -1,0 +1,75 @@
+package tipfleet.lab.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import tipfleet.lab.chaos.Sandbox;
+import tipfleet.lab.fleet.InBothReadModes;
+import tipfleet.protocol.ReadMode;
+
+/** A short {@code tipfleet chaos} run in each read mode. For root, every kill is a power loss. A failed run's folder is kept, with its logs and timeline. */
+@Tag("tools")
+@Tag("alone")
+@InBothReadModes
+class ChaosIT {
+    private static final String SCRIPT = """
+            kill replica for 5s + 1.3s pause leader for 4s
+            deaf leader,replica for 5s
+            stall replica for 4s + 0s delay follower for 4s by 100ms
+            mute replica for 4s + 0s old-disk follower for 0s
+            stop leader for 0s + 0s wipe feed for 0s + 0s damage replica for 0s
+            pause ledger + 0s kill all for 0s
+            """;
+
+    @Parameter
+    private ReadMode mode;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void everyPromiseIsTestedAndKept() throws Exception {
+        Path script = Files.writeString(directory.resolve("script.txt"), SCRIPT);
+        Path run = directory.resolve("run");
+
+        Launcher.Result chaos = Launcher.run(
+                "chaos",
+                "--dir",
+                run,
+                "--script",
+                script,
+                "--tip-read",
+                mode,
+                "--replicas",
+                3,
+                "--rate",
+                300,
+                "--exports",
+                2,
+                "--power-loss=" + Sandbox.isRoot());
+
+        assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
+        assertThat(chaos.out()).doesNotContain("UNTESTED").contains("by the logs of 3 replicas");
+        assertThat(run.resolve("timeline.html")).content().contains(" 7 nodes: serving");
+        Launcher.Result again = Launcher.run("check", run.resolve("record"));
+        assertThat(again.status()).isZero();
+        assertThat(chaos.out()).startsWith(again.out());
+    }
+
+    @Test
+    void aFolderThatHoldsAnythingIsLeftAlone() throws Exception {
+        Files.writeString(directory.resolve("precious"), "data");
+
+        Launcher.Result chaos = Launcher.run("chaos", "--dir", directory);
+
+        assertThat(chaos.status()).isEqualTo(2);
+        assertThat(chaos.err()).contains("is not empty");
+        assertThat(directory.toFile().list()).containsExactly("precious");
+    }
+}

@@ -1,0 +1,71 @@
+package tipfleet.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.replica.Stock;
+
+/** A replica's store: block files over a base that only grows, and an archive of abandoned blocks. */
+final class Disk {
+    /** Written, and lost by a power cut. */
+    final Set<BlockInfo> unsynced = new LinkedHashSet<>();
+
+    final Set<BlockInfo> files = new LinkedHashSet<>();
+    final Set<BlockInfo> base = new HashSet<>();
+    final Set<BlockInfo> archive = new HashSet<>();
+    final List<BlockInfo> owed = new ArrayList<>();
+    long applied;
+    Chain newestHeard = Chain.EMPTY;
+
+    Stock stock(List<Settled> unapplied) {
+        return new Stock(applied, unapplied, Set.copyOf(files), List.copyOf(owed), newestHeard);
+    }
+
+    void sync(BlockInfo block) {
+        unsynced.remove(block);
+        (owed.remove(block) ? archive : files).add(block);
+    }
+
+    void apply(Settled entry) {
+        if (files.remove(entry.block())) {
+            (entry.abandoned() ? archive : base).add(entry.block());
+        } else {
+            owed.add(entry.block());
+        }
+        applied++;
+    }
+
+    void erase(Set<BlockInfo> blocks) {
+        files.removeAll(blocks);
+        base.removeAll(blocks);
+        archive.removeAll(blocks);
+    }
+
+    boolean hasDurably(BlockInfo block) {
+        return files.contains(block) || base.contains(block) || archive.contains(block);
+    }
+
+    Set<BlockInfo> durableBlocks() {
+        Set<BlockInfo> all = new HashSet<>(files);
+        all.addAll(base);
+        all.addAll(archive);
+        return all;
+    }
+
+    /** What a backup taken now would restore. */
+    Disk copy() {
+        Disk copy = new Disk();
+        copy.files.addAll(files);
+        copy.base.addAll(base);
+        copy.archive.addAll(archive);
+        copy.owed.addAll(owed);
+        copy.applied = applied;
+        copy.newestHeard = newestHeard;
+        return copy;
+    }
+}

@@ -1,0 +1,215 @@
+package tipfleet.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.log.Command;
+
+/** What can go wrong. Each method causes a fault and returns its cure. */
+final class Faults {
+    private final World world;
+    private final Scheduler scheduler;
+    private final Map<Integer, Disk> backups = new HashMap<>();
+
+    Faults(World world) {
+        this.world = world;
+        this.scheduler = world.scheduler;
+    }
+
+    /** Any of the faults for which P4's deadline starts at once. */
+    Runnable fail(ReplicaHost replica) {
+        List<Function<ReplicaHost, Runnable>> faults =
+                List.of(this::kill, this::pause, this::cutOff, this::deafen, this::mute);
+        return scheduler.pick(faults).apply(replica);
+    }
+
+    Runnable fail(CoordinatorHost node) {
+        List<Function<CoordinatorHost, Runnable>> faults = List.of(this::kill, this::pause, this::isolate);
+        return scheduler.pick(faults).apply(node);
+    }
+
+    Runnable failLeader() {
+        return fail(world.raft.leader());
+    }
+
+    Runnable any() {
+        ReplicaHost replica = scheduler.pick(world.replicas);
+        CoordinatorHost leader = world.raft.leader();
+        CoordinatorHost node = leader != null && scheduler.chance(0.8) ? leader : scheduler.pick(world.raft.nodes);
+        return switch (scheduler.random.nextInt(21)) {
+            case 0, 1, 2, 3 -> fail(replica);
+            case 4, 5, 6 -> fail(node);
+            case 7, 8 -> splitAround(node);
+            case 9, 10 -> transferLeadership();
+            case 11, 12 -> world.network.storm();
+            case 13 -> replica.importer.stall();
+            case 14 -> leave(replica);
+            case 15 -> replaceDisk(replica);
+            case 16 -> twin(replica);
+            case 17 -> drain(replica);
+            case 18 -> loseFeed();
+            case 19 -> world.raft.stallDisks();
+            default -> scheduler.chance(0.3) ? powerCut() : world.network.storm();
+        };
+    }
+
+    Runnable kill(ReplicaHost replica) {
+        say("kill", replica);
+        replica.kill();
+        return () -> world.restartReplica(replica.index);
+    }
+
+    Runnable kill(CoordinatorHost node) {
+        say("kill", node);
+        int index = world.raft.nodes.indexOf(node);
+        node.kill();
+        world.raft.membersChanged();
+        return index < 0 ? () -> {} : () -> world.restartCoordinator(index);
+    }
+
+    /** In a fleet that only confirms, the clock may stop too. */
+    Runnable pause(Host host) {
+        say("pause", host);
+        boolean frozen = host.isRunning() && !world.setup.readModes().contains(ReadMode.LEASE) && scheduler.chance(0.5);
+        long since = scheduler.now();
+        host.pause();
+        world.raft.membersChanged();
+        return () -> {
+            host.resume(frozen ? scheduler.now() - since : 0);
+            world.raft.membersChanged();
+        };
+    }
+
+    Runnable cutOff(ReplicaHost replica) {
+        return all(deafen(replica), mute(replica));
+    }
+
+    Runnable deafen(ReplicaHost replica) {
+        say("deafen", replica);
+        return all(world.promises.cutOff(replica.name), world.network.cut((from, to) -> to.equals(replica.name)));
+    }
+
+    Runnable mute(ReplicaHost replica) {
+        say("mute", replica);
+        return all(world.promises.cutOff(replica.name), world.network.cut((from, to) -> from.equals(replica.name)));
+    }
+
+    Runnable isolate(CoordinatorHost node) {
+        say("isolate", node);
+        Runnable cure = node.isolate();
+        world.raft.membersChanged();
+        return all(cure, world.raft::membersChanged);
+    }
+
+    /** One replica reaches only this node, which reaches no other. */
+    Runnable splitAround(CoordinatorHost node) {
+        String replica = scheduler.pick(world.replicas).name;
+        Runnable rejoin = world.network.cut((from, to) ->
+                (from.equals(replica) && !to.equals(node.name)) || (to.equals(replica) && !from.equals(node.name)));
+        Runnable cure = all(rejoin, isolate(node));
+        if (scheduler.chance(0.5)) {
+            world.raft.elect();
+        }
+        return cure;
+    }
+
+    Runnable transferLeadership() {
+        world.raft.elect();
+        return () -> {};
+    }
+
+    Runnable leave(ReplicaHost replica) {
+        say("stop", replica);
+        replica.run(() -> replica.session.leave(replica.clock()));
+        return () -> kill(replica).run();
+    }
+
+    /** Restarts the replica with an empty or an old disk, if others have all that it had. */
+    Runnable replaceDisk(ReplicaHost replica) {
+        Disk disk = world.disks.get(replica.index);
+        boolean redundant = disk.durableBlocks().stream()
+                .allMatch(block -> world.disks.stream().anyMatch(other -> other != disk && other.hasDurably(block)));
+        Runnable restart = kill(replica);
+        Disk old = backups.put(replica.index, disk.copy());
+        if (redundant) {
+            world.disks.set(replica.index, old == null ? new Disk() : old);
+        }
+        return restart;
+    }
+
+    /**
+     * Starts a second process with the same id, on a copy of the disk. When it ends, only the blocks that no replica's
+     * own disk has are salvaged: a whole spare disk would cover up later losses.
+     */
+    Runnable twin(ReplicaHost replica) {
+        say("twin", replica);
+        Disk disk = replica.disk.copy();
+        world.twinDisks.add(disk);
+        ReplicaHost twin = world.newReplica(replica.index, disk);
+        return all(twin::kill, () -> world.disks.forEach(own -> disk.erase(own.durableBlocks())));
+    }
+
+    Runnable drain(ReplicaHost replica) {
+        world.raft.submit(new Command.Drain(replica.name, true));
+        return () -> world.raft.submit(new Command.Drain(replica.name, false));
+    }
+
+    /**
+     * A sequence too long to arise by chance: a replica falls silent, returns while its removal is uncommitted, and is
+     * cut off just as the leader changes and a block arrives. It is over in 4 s.
+     */
+    void returnDuringRemoval() {
+        ReplicaHost replica = scheduler.pick(world.replicas);
+        Runnable unstall = world.raft.stallDisks();
+        scheduler.after(scheduler.millis(600, 1_200), mute(replica));
+        scheduler.after(scheduler.millis(1_300, 2_000), () -> {
+            scheduler.after(scheduler.millis(1_200, 2_000), cutOff(replica));
+            world.raft.elect();
+            unstall.run();
+            world.ledger.extend();
+        });
+    }
+
+    /** Kills a range of the replicas, and returns their restarts. */
+    List<Runnable> killReplicas(int from, int to) {
+        return world.replicas.subList(from, to).stream().map(this::kill).toList();
+    }
+
+    /** Restarts every coordinator node with only the first {@code backup} entries of the log. */
+    void restoreCoordinators(int backup, boolean noticed) {
+        List<Runnable> restarts =
+                List.copyOf(world.raft.nodes).stream().map(this::kill).toList();
+        world.raft.forgetAfter(backup, noticed);
+        world.ledger.forgetLeader();
+        world.scheduler.runFor(3 * Timing.SECOND / 2);
+        restarts.forEach(Runnable::run);
+    }
+
+    Runnable loseFeed() {
+        world.feedOutages++;
+        return () -> world.feedOutages--;
+    }
+
+    Runnable powerCut() {
+        List<Runnable> cures = new ArrayList<>();
+        world.replicas.forEach(replica -> cures.add(kill(replica)));
+        List.copyOf(world.raft.nodes).forEach(node -> cures.add(kill(node)));
+        world.promises.nothingServedIsLost();
+        return () -> cures.forEach(cure -> scheduler.after(scheduler.millis(0, 500), cure));
+    }
+
+    private static Runnable all(Runnable first, Runnable second) {
+        return () -> {
+            first.run();
+            second.run();
+        };
+    }
+
+    private void say(String fault, Host host) {
+        scheduler.trace(() -> "FAULT " + fault + " " + host.name);
+    }
+}

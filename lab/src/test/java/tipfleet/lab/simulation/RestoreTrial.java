@@ -1,0 +1,131 @@
+package tipfleet.lab.simulation;
+
+import static tipfleet.protocol.Timing.SECOND;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.leader.Policy;
+
+/**
+ * The worst of restores. After a backup the fleet may grow, and then as few as two replicas carry the tip on through
+ * forks, as with {@link Setup#anyTwoCarryOn}. Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
+ * the feed and the replicas that were away, and the replicas start one by one in any order, with elections between.
+ */
+class RestoreTrial implements Trial {
+    /**
+     * The coordinator's disks show nothing, as when volumes are rolled back. The feed may be late or wiped, unless the fleet
+     * has grown.
+     */
+    static final class Rollback extends RestoreTrial {
+        @Override
+        boolean disksShowIt() {
+            return false;
+        }
+    }
+
+    /** With the default quorum, and the fleet's true size. */
+    static final class AsDeployed extends RestoreTrial {
+        @Override
+        Policy policy(Policy defaults, Setup setup) {
+            return defaults.withFleet(defaults.minShare(), setup.replicas());
+        }
+    }
+
+    boolean disksShowIt() {
+        return true;
+    }
+
+    Policy policy(Policy defaults, Setup setup) {
+        return defaults.withFleet(0, 1);
+    }
+
+    @Override
+    public Optional<String> apply(long seed) {
+        return Violation.of(() -> new Run(new Scheduler(seed, false)).run());
+    }
+
+    private final class Run {
+        private final Scheduler scheduler;
+        private final World world;
+        private final Faults faults;
+
+        Run(Scheduler scheduler) {
+            this.scheduler = scheduler;
+            Setup setup = Setup.of(scheduler.random.nextInt(3, 7), scheduler.pick(List.of(ReadMode.values())));
+            world = new World(
+                    setup.with(policy(Policy.of(2, scheduler.pick(List.of(2, 4, 16)), 64), setup)), scheduler);
+            faults = new Faults(world);
+        }
+
+        void run() {
+            // In half of the rollbacks nobody joins, and those that go away hear of nothing after the snapshot.
+            boolean leaveAtOnce = !disksShowIt() && scheduler.chance(0.5);
+            int founders =
+                    leaveAtOnce ? world.setup.replicas() : scheduler.random.nextInt(2, world.setup.replicas() + 1);
+            List<Runnable> joins =
+                    world.replicas.stream().skip(founders).map(faults::kill).toList();
+            world.publish(3);
+            int backup = world.raft.log.size();
+            List<Disk> oldDisks = world.disks.stream().map(Disk::copy).toList();
+
+            List<ReplicaHost> away = List.of();
+            if (!joins.isEmpty() || scheduler.chance(0.7)) {
+                joins.forEach(Runnable::run);
+                scheduler.runFor(SECOND);
+                if (!leaveAtOnce) {
+                    world.publish(1);
+                }
+                away = inSomeOrder().subList(0, scheduler.random.nextInt(world.setup.replicas() - 1));
+                away.forEach(faults::kill);
+                scheduler.runFor(3 * SECOND);
+            }
+            publishUntilThePowerFails();
+
+            // The first replica or the feed is left to tell of those that joined.
+            boolean feedMustTell = !disksShowIt() && !joins.isEmpty();
+            boolean feedTells = scheduler.chance(0.5) || feedMustTell;
+            if (!feedTells) {
+                world.ledger.loseFolder();
+            }
+            double forgetful = scheduler.pick(List.of(0.5, 1.0));
+            away.stream()
+                    .filter(replica -> (feedTells || replica.index > 0) && scheduler.chance(forgetful))
+                    .forEach(replica -> world.disks.set(
+                            replica.index, scheduler.chance(0.5) ? new Disk() : oldDisks.get(replica.index)));
+            if (!disksShowIt() && !feedMustTell) {
+                scheduler.after(scheduler.millis(0, 20_000), faults.loseFeed());
+            }
+            world.raft.forgetAfter(backup, disksShowIt());
+            world.promises.logWasLost();
+            world.startAfterPowerCut(inSomeOrder());
+        }
+
+        private void publishUntilThePowerFails() {
+            world.chainWriteTime = () -> scheduler.millis(1, 500);
+            for (int i = scheduler.random.nextInt(1, 12); i > 0; i--) {
+                scheduler.runFor(scheduler.millis(0, 600));
+                switch (scheduler.random.nextInt(6)) {
+                    case 0 -> world.ledger.fork(scheduler.random.nextInt(1, 4), scheduler.random.nextInt(1, 5));
+                    case 1 -> world.ledger.jump();
+                    default -> world.ledger.extend();
+                }
+            }
+            long epoch = world.raft.chain().epoch();
+            scheduler.runUntil(() -> world.raft.chain().epoch() > epoch, scheduler.millis(0, 3_000));
+            scheduler.runFor(scheduler.millis(0, 200));
+            faults.powerCut();
+        }
+
+        /** Often the founders come first, which is the worst case. */
+        private List<ReplicaHost> inSomeOrder() {
+            List<ReplicaHost> replicas = new ArrayList<>(world.replicas);
+            if (!scheduler.chance(0.4)) {
+                Collections.shuffle(replicas, scheduler.random);
+            }
+            return replicas;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package tipfleet.cli;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tipfleet.runtime.control.AdminClient;
+import tipfleet.runtime.control.Role;
+import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.net.ApiClient;
+
+/** Which fleet an operator's command is for: a local one by its folder, or any by its coordinators. */
+final class AdminOptions {
+    interface Task {
+        void run(AdminClient admin) throws IOException, InterruptedException;
+    }
+
+    @Mixin
+    private FleetAccess access;
+
+    @Option(
+            names = "--coordinators",
+            paramLabel = "ID=HOST:PORT,...",
+            converter = CoordinatorsOption.Converter.class,
+            description = "For a fleet on several hosts, in place of --dir. " + CoordinatorsOption.DESCRIPTION)
+    private @Nullable Seats seats;
+
+    void run(Task task) throws IOException, InterruptedException {
+        if (seats == null) {
+            List<URI> nodes = access.localUrls(Role.COORDINATOR);
+            try (ApiClient api = new ApiClient(access.localCredentials())) {
+                task.run(new AdminClient(api, nodes));
+            }
+        } else {
+            try (ApiClient api = new ApiClient(access.credentialsFor("--coordinators"))) {
+                task.run(new AdminClient(
+                        api,
+                        seats.endpoints().values().stream()
+                                .map(node -> api.uri(node, ""))
+                                .toList()));
+            }
+        }
+    }
+}

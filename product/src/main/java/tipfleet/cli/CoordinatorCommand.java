@@ -1,0 +1,79 @@
+package tipfleet.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tipfleet.coordinator.node.CoordinatorNode;
+import tipfleet.coordinator.node.CoordinatorSettings;
+import tipfleet.protocol.leader.Policy;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.SetupException;
+
+@Command(name = "coordinator", description = "Run one of the nodes that agree on the tip.")
+final class CoordinatorCommand implements Callable<Integer> {
+    @Mixin
+    private NodeOptions node;
+
+    @Mixin
+    private CoordinatorsOption coordinators;
+
+    @Option(
+            names = "--create",
+            description = "Prepare the data folder for a new cluster, and exit. Do this once on each node. A node"
+                    + " that replaces another, or has lost its disk, starts from an empty folder instead.")
+    private boolean create;
+
+    @Option(
+            names = "--min-copies",
+            paramLabel = "N",
+            description = "A block becomes the tip only when this many replicas hold it. Use 1 for a fleet of one.")
+    private int minCopies = Policy.DEFAULT.minCopies();
+
+    @Option(
+            names = "--min-share",
+            paramLabel = "SHARE",
+            description =
+                    "The tip waits while a smaller share of the replicas is live, not counting the drained and the long gone. From 0 to 0.5; below 0.5, a rollback of the"
+                            + " coordinator's and the feed's volumes can move it back.")
+    private double minShare = Policy.DEFAULT.minShare();
+
+    @Option(
+            names = "--fleet-size",
+            paramLabel = "N",
+            description =
+                    "How many replicas the fleet has, so that a log from before it grew is not trusted. 0 if not known.")
+    private int fleetSize = Policy.DEFAULT.fleetSize();
+
+    @Option(names = "--fork-window", paramLabel = "BLOCKS", description = "The deepest fork that is accepted.")
+    private int forkWindow = Policy.DEFAULT.forkWindow();
+
+    @Option(
+            names = "--max-ahead",
+            paramLabel = "BLOCKS",
+            description = "How far above the tip a block may be published.")
+    private int maxAhead = Policy.DEFAULT.maxAhead();
+
+    @Override
+    public Integer call() throws Exception {
+        CoordinatorSettings settings =
+                new CoordinatorSettings(node.id(), node.data(), node.port(), coordinators.seats(), policy());
+        Network network = node.network();
+        if (create) {
+            CoordinatorNode.format(settings.data(), network.credentials().cluster(), settings.id(), settings.seats());
+            System.out.println("Created " + settings.data() + ". Now start this node without --create.");
+        } else {
+            Lifecycle.run(() -> CoordinatorNode.start(settings, network));
+        }
+        return 0;
+    }
+
+    private Policy policy() {
+        try {
+            return Policy.of(minCopies, forkWindow, maxAhead).withFleet(minShare, fleetSize);
+        } catch (IllegalArgumentException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

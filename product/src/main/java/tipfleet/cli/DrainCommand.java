@@ -1,0 +1,56 @@
+package tipfleet.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.os.SetupException;
+
+@Command(
+        name = "drain",
+        description = "Take a replica out of service. It keeps importing, refuses queries and holds nothing back, also"
+                + " after a restart, until --undo. If it is gone for good, lower the coordinators' --fleet-size too.")
+final class DrainCommand implements Callable<Integer> {
+    @Mixin
+    private AdminOptions fleet;
+
+    @Option(names = "--undo", description = "Let the replica serve again.")
+    private boolean undo;
+
+    @Option(names = "--force", description = "Drain it even if no other replica serves.")
+    private boolean force;
+
+    @Parameters(paramLabel = "REPLICA", arity = "1..*", description = "The ids of the replicas.")
+    private List<String> replicas;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        for (String replica : replicas) {
+            change(replica);
+        }
+        return 0;
+    }
+
+    private void change(String replica) throws IOException, InterruptedException {
+        fleet.run(admin -> {
+            if (!undo && !force && isLastServing(replica, admin.fleet())) {
+                throw new SetupException(replica + " is the last replica that serves; --force drains it all the same");
+            }
+            admin.setDrained(replica, !undo);
+        });
+        System.out.println(replica + (undo ? " may serve again." : " is drained."));
+    }
+
+    private static boolean isLastServing(String replica, FleetView view) {
+        return view.replicas().stream()
+                .filter(each -> each.state() == ReplicaState.SERVING && !each.drained())
+                .map(FleetView.Replica::id)
+                .toList()
+                .equals(List.of(replica));
+    }
+}

@@ -1,0 +1,35 @@
+package tipfleet.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tipfleet.ingest.feed.FeedNode;
+import tipfleet.ingest.feed.FeedSettings;
+import tipfleet.runtime.os.Lifecycle;
+
+@Command(name = "feed", description = "Run the feed, which takes published blocks and hands them to the replicas.")
+final class FeedCommand implements Callable<Integer> {
+    @Mixin
+    private NodeOptions node;
+
+    @Mixin
+    private CoordinatorsOption coordinators;
+
+    @Option(
+            names = "--max-request",
+            defaultValue = "256MB",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "The largest JSON block to take; a binary one may be a third of it.")
+    private long maxRequestBytes;
+
+    @Override
+    public Integer call() throws Exception {
+        FeedSettings settings =
+                new FeedSettings(node.id(), node.data(), node.port(), coordinators.seats(), maxRequestBytes);
+        settings.requireHeap(Runtime.getRuntime().maxMemory());
+        Lifecycle.run(() -> FeedNode.start(settings, node.network()));
+        return 0;
+    }
+}

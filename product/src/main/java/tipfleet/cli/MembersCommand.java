@@ -1,0 +1,70 @@
+package tipfleet.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.control.AdminClient;
+import tipfleet.runtime.control.FleetText;
+
+@Command(
+        name = "members",
+        description = "List the coordinator's nodes, or deal with one that is gone for good.",
+        subcommands = {MembersCommand.Replace.class, MembersCommand.WriteOff.class})
+final class MembersCommand implements Callable<Integer> {
+    @Mixin
+    private AdminOptions fleet;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        fleet.run(admin -> System.out.println(FleetText.members(admin.fleet())));
+        return 0;
+    }
+
+    @Command(
+            name = "replace",
+            description = "Give a node's seat to a new node at another address. Running nodes, replicas and the feed"
+                    + " follow by themselves. A new node at the same address needs no command.")
+    static final class Replace implements Callable<Integer> {
+        @Mixin
+        private AdminOptions fleet;
+
+        @Parameters(index = "0", paramLabel = "ID", description = "The node to replace.")
+        private String seat;
+
+        @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The new node, with its --port.")
+        private Endpoint address;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            fleet.run(admin -> admin.replace(new AdminClient.Replacement(seat, address.toString())));
+            System.out.printf(
+                    "%1$s is now the node at %2$s. Start it with --id %1$s, an empty data folder and no --create.%n"
+                            + "Put %1$s=%2$s in its --coordinators, and in every other node's at leisure.%n",
+                    seat, address);
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "write-off",
+            description =
+                    "Let the nodes that are recovering now go on without a node's log. Whatever only that log held"
+                            + " is lost, so use this only when the disk is gone for good and `replace` cannot help.")
+    static final class WriteOff implements Callable<Integer> {
+        @Mixin
+        private AdminOptions fleet;
+
+        @Parameters(paramLabel = "ID", description = "The node whose log is lost.")
+        private String seat;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            fleet.run(admin ->
+                    System.out.printf("%d of the nodes were told not to wait for %s.%n", admin.writeOff(seat), seat));
+            return 0;
+        }
+    }
+}

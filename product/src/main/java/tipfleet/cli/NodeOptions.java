@@ -1,0 +1,71 @@
+package tipfleet.cli;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.os.SetupException;
+
+/** The options that every node has. */
+public final class NodeOptions {
+    @Option(names = "--id", required = true, description = "This node's name in the cluster, such as replica-17.")
+    private String id;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "The folder for this node's state.")
+    private Path data;
+
+    @Option(
+            names = "--credentials",
+            required = true,
+            paramLabel = "DIR",
+            description = "This host's folder from `tipfleet init`.")
+    private Path credentials;
+
+    @Option(
+            names = "--port",
+            required = true,
+            showDefaultValue = Visibility.NEVER,
+            description = "The port of this node's URL. It takes the next two too.")
+    private int port;
+
+    @Option(
+            names = "--host",
+            defaultValue = "127.0.0.1",
+            description = "The address to listen on. Beyond loopback, the credentials must include certificates.")
+    private String host;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "The name by which other nodes reach this one, if that is not --host.")
+    private @Nullable String advertise;
+
+    public String id() {
+        if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+            throw new SetupException("--id takes 1 to 63 letters, digits, dots, hyphens and underscores");
+        }
+        return id;
+    }
+
+    public Path data() {
+        return data;
+    }
+
+    public int port() {
+        if (port < 1 || port > 65_536 - Ports.PER_NODE) {
+            throw new SetupException("--port must be from 1 to " + (65_536 - Ports.PER_NODE));
+        }
+        return port;
+    }
+
+    public Network network() {
+        Network network = new Network(Credentials.load(credentials), host, advertise == null ? host : advertise);
+        if (advertise == null && network.listenAddress(port()).getAddress().isAnyLocalAddress()) {
+            throw new SetupException("--host " + host + " needs --advertise, the name by which others reach this node");
+        }
+        return network;
+    }
+}

@@ -1,0 +1,41 @@
+package tipfleet.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.HeapKeeper;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.Resources;
+import tipfleet.serving.replica.Priorities;
+import tipfleet.serving.replica.Replica;
+import tipfleet.serving.replica.ReplicaLoops;
+import tipfleet.serving.replica.ReplicaSettings;
+import tipfleet.storage.store.StoreSettings;
+
+@Command(name = "replica", description = "Run a replica, which imports blocks and answers queries.")
+final class ReplicaCommand implements Callable<Integer> {
+    private static final int MAX_QUERY_THREADS = 4;
+
+    @Mixin
+    private NodeOptions node;
+
+    @Mixin
+    private ReplicaOptions replica;
+
+    @Override
+    public Integer call() throws Exception {
+        Priorities.lowerCompiler();
+        ReplicaSettings settings = replica.settings(node.id(), node.data(), node.port(), StoreSettings.DEFAULT);
+        Network network = node.network();
+        int queryThreads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_QUERY_THREADS);
+        Lifecycle.run(() -> {
+            Resources open = new Resources();
+            open.add(HeapKeeper.start());
+            ReplicaLoops loops = open.add(ReplicaLoops.create(1, 1, queryThreads));
+            open.add(Replica.start(settings, network, loops, open.add(replica.startWarmUp())));
+            return open;
+        });
+        return 0;
+    }
+}

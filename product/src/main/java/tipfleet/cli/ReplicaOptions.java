@@ -1,0 +1,95 @@
+package tipfleet.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.runtime.os.SetupException;
+import tipfleet.serving.replica.ReplicaSettings;
+import tipfleet.serving.replica.WarmUp;
+import tipfleet.storage.store.StoreSettings;
+
+/** The options of a replica, beyond those of every node. */
+public final class ReplicaOptions {
+    public static final ReadMode DEFAULT_TIP_READ = ReadMode.LEASE;
+    public static final String TIP_READ =
+            "How a replica learns that its tip is the present one: lease, which answers at once,"
+                    + " or confirm, which asks the coordinator and suits hosts whose clocks can freeze.";
+
+    @Mixin
+    private CoordinatorsOption coordinators;
+
+    @Option(names = "--tip-read", paramLabel = "MODE", description = TIP_READ)
+    private ReadMode tipRead = DEFAULT_TIP_READ;
+
+    @Option(
+            names = "--retained-bytes",
+            defaultValue = "1GB",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "The budget for blocks that are not final yet. Importing ahead of the tip pauses there.")
+    private long retainedBytes;
+
+    @Option(
+            names = "--min-free-disk",
+            defaultValue = "256MiB",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Take no new block when less disk than this would be left.")
+    private long minFreeDisk;
+
+    @Option(
+            names = "--warm-up",
+            defaultValue = "9s",
+            paramLabel = "TIME",
+            description =
+                    "How long after its start a replica may wait for its code to be compiled, before it joins a fleet that is serving. 0s turns the warm-up off.")
+    private Duration warmUp;
+
+    @Option(
+            names = "--drain-time",
+            defaultValue = "1s",
+            paramLabel = "TIME",
+            description = "How long to keep answering after SIGTERM, unready, so that balancers can move away.")
+    private Duration drainTime;
+
+    @Option(
+            names = "--forget-epoch",
+            paramLabel = "N",
+            description =
+                    "Follow a coordinator that has lost the tips up to this epoch. Clients may see the tip go back.")
+    private @Nullable Long forgetEpoch;
+
+    @Option(names = "--drills", description = "Let fault tests stall this replica's imports through its internal port.")
+    private boolean drills;
+
+    @Option(names = "--drill-stall-every", paramLabel = "N", description = "For drills: stall one import in N.")
+    private int stallOneIn;
+
+    @Option(names = "--drill-stall", defaultValue = "5s", paramLabel = "TIME", description = "How long for.")
+    private Duration stall;
+
+    public WarmUp startWarmUp() {
+        return WarmUp.start(warmUp);
+    }
+
+    public ReplicaSettings settings(String id, Path data, int port, StoreSettings store) {
+        if (retainedBytes < 1 || stallOneIn < 0) {
+            throw new SetupException("--retained-bytes must be positive, and --drill-stall-every not negative");
+        }
+        return new ReplicaSettings(
+                id,
+                data,
+                port,
+                coordinators.seats(),
+                tipRead,
+                new ImportPlan.Limits(ImportPlan.Limits.DEFAULT.blocksAhead(), retainedBytes),
+                store.withReserveBytes(minFreeDisk),
+                forgetEpoch,
+                drainTime,
+                drills || stallOneIn > 0 ? new ReplicaSettings.Drills(stallOneIn, stall) : null);
+    }
+}

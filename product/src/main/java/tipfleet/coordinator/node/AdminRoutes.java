@@ -1,0 +1,139 @@
+package tipfleet.coordinator.node;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.Outcome;
+import tipfleet.runtime.control.AdminClient.Drain;
+import tipfleet.runtime.control.AdminClient.Replacement;
+import tipfleet.runtime.control.AdminClient.WriteOff;
+import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.net.ApiCall;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.ApiServer;
+
+/** The admin API. A follower passes on to the leader what only that node knows or can do. */
+final class AdminRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminRoutes.class);
+    /** Asks a node to answer by itself, so that no call is passed on twice. */
+    private static final String LOCAL = "local";
+
+    private static final Duration VIEW_TIMEOUT = Duration.ofMillis(400);
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
+
+    private final CoordinatorHost host;
+    private final RaftMember member;
+    private final MoveRegister moves;
+    private final FleetReporter reporter;
+    private final ApiClient api;
+
+    AdminRoutes(CoordinatorHost host, MoveRegister moves, FleetReporter reporter, ApiClient api) {
+        this.host = host;
+        this.member = host.member();
+        this.moves = moves;
+        this.reporter = reporter;
+        this.api = api;
+    }
+
+    void addTo(ApiServer server) {
+        server.route("GET", "/v1/fleet", this::fleet)
+                .route("POST", "/v1/drain", this::drain)
+                .route("POST", "/v1/members/replace", this::replace)
+                .route("POST", "/v1/members/write-off", this::writeOff);
+    }
+
+    private void fleet(ApiCall call) throws IOException, InterruptedException {
+        Optional<URI> leader = atLeader(call, "/v1/fleet");
+        FleetView view = leader.isPresent() ? leadersView(leader.get()) : null;
+        call.setHeader("Cache-Control", "no-store");
+        call.respondJson(200, view != null ? view : reporter.view());
+    }
+
+    private @Nullable FleetView leadersView(URI leader) throws InterruptedException {
+        try {
+            return api.get(leader, FleetView.class, VIEW_TIMEOUT);
+        } catch (IOException | ApiException e) {
+            LOG.debug("answering from this node's own log, since the leader gave no view", e);
+            return null;
+        }
+    }
+
+    private void drain(ApiCall call) throws IOException, InterruptedException {
+        Drain drain = required("the body", call.json(Drain.class));
+        required("replica", drain.replica());
+        required("drained", drain.drained());
+        Optional<URI> leader = atLeader(call, "/v1/drain");
+        if (leader.isPresent()) {
+            try {
+                api.post(leader.get(), drain, Drain.class, COMMIT_TIMEOUT);
+            } catch (IOException e) {
+                throw new ApiException(503, "no_leader", "the leader did not answer: " + e.getMessage());
+            }
+        } else if (commit(new Command.Drain(drain.replica(), drain.drained())) instanceof Outcome.Ignored) {
+            throw new ApiException(404, "unknown_replica", "the fleet has no replica " + drain.replica());
+        }
+        call.respondJson(200, drain);
+    }
+
+    private Outcome commit(Command.Drain drain) throws InterruptedException {
+        try {
+            return host.propose(drain).get(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof ApiException refusal ? refusal : new IllegalStateException(e);
+        } catch (TimeoutException e) {
+            throw new ApiException(503, "not_committed", "the change has not committed yet, and still may");
+        }
+    }
+
+    private void replace(ApiCall call) throws IOException {
+        Replacement replacement = required("the body", call.json(Replacement.class));
+        String seat = knownSeat(replacement.seat());
+        try {
+            call.respondJson(200, moves.move(seat, Endpoint.parse(required("address", replacement.address()))));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.badRequest("address: " + e.getMessage());
+        }
+    }
+
+    private void writeOff(ApiCall call) throws IOException {
+        WriteOff writeOff = required("the body", call.json(WriteOff.class));
+        String seat = knownSeat(writeOff.seat());
+        LOG.warn("an operator has written off the log of {}", seat);
+        member.writeOff(seat);
+        call.respondJson(200, writeOff);
+    }
+
+    /** Where to pass the call on to, if anywhere. */
+    private Optional<URI> atLeader(ApiCall call, String path) {
+        return member.leader()
+                .filter(leader -> call.parameter(LOCAL) == null
+                        && !leader.equals(member.group().self()))
+                .map(leader -> api.uri(moves.book().endpoint(leader), path + "?" + LOCAL + "=true"));
+    }
+
+    private String knownSeat(String seat) {
+        if (!moves.book().seats().contains(required("seat", seat))) {
+            throw new ApiException(
+                    404, "unknown_seat", "the coordinators are " + moves.book().seats() + ", not " + seat);
+        }
+        return seat;
+    }
+
+    private static <T> T required(String name, @Nullable T value) {
+        if (value == null) {
+            throw ApiException.badRequest(name + " is missing");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,188 @@
+package tipfleet.coordinator.node;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.Group;
+import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.coordinator.raft.Setbacks;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.leader.Coordinator;
+import tipfleet.protocol.leader.Effects;
+import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.leader.LivePeers;
+import tipfleet.protocol.leader.Policy;
+import tipfleet.protocol.leader.SlowTip;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.Outcome;
+import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.os.DeadlineTimer;
+import tipfleet.runtime.os.MonotonicClock;
+
+/**
+ * Runs the pure {@link Coordinator} on the event loop that also carries the replicas' links, so a renewal is read,
+ * decided and answered by one thread. That loop's timers are exact to well under a millisecond. Methods are safe for
+ * any thread unless they say otherwise.
+ */
+final class CoordinatorHost {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
+
+    /** The coordinator's state at one moment. */
+    record Observation(FleetStatus status, LivePeers peers, long tipAgeNanos, long atNanos) {}
+
+    private final Scheduler thread;
+    private final Coordinator coordinator;
+    private final DeadlineTimer timer;
+    private final RaftMember member;
+    private final SourcePlanner planner;
+    private final Traffic traffic;
+    private final Audience audience;
+    private final Map<Command.Drain, CompletableFuture<Outcome>> drains = new HashMap<>();
+    private @Nullable Integer leadingTerm;
+    private long tipSinceNanos = MonotonicClock.nanos();
+
+    CoordinatorHost(
+            EventLoop loop, Executor planning, Policy policy, Group group, RaftMember.Host raft, Traffic traffic)
+            throws IOException {
+        this.thread = new LoopScheduler(loop);
+        this.traffic = traffic;
+        this.coordinator = new Coordinator(policy, new LogEffects());
+        this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
+        this.planner = new SourcePlanner(coordinator, thread, planning, traffic.openLinks::sum);
+        this.audience = new Audience(traffic.replicasHeardAt::size, traffic::replicasHeardSince);
+        this.member = new RaftMember(group, raft, new Replication(this, audience, traffic));
+    }
+
+    void start() {
+        member.start();
+        thread.execute(this::lookAtAudience);
+    }
+
+    RaftMember member() {
+        return member;
+    }
+
+    /** Only for events that {@link #post} runs. */
+    Coordinator coordinator() {
+        return coordinator;
+    }
+
+    /** Queues an event for the coordinator's thread, which gives it the time. A caller's events keep their order. */
+    void post(LongConsumer event) {
+        thread.execute(() -> timer.run(event));
+    }
+
+    void committed(Command command, Outcome outcome) {
+        post(now -> {
+            coordinator.committed(command, now);
+            if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event) && event instanceof ChainEvent.TipMoved) {
+                tipSinceNanos = now;
+            }
+            if (outcome instanceof Outcome.ChainReplaced && command instanceof Command.AdoptChain adoption) {
+                LOG.warn(
+                        "the log had lost tips, as happens when most coordinator disks are old; took them from the replicas, up to epoch {}",
+                        adoption.chain().epoch());
+            }
+            CompletableFuture<Outcome> asked = command instanceof Command.Drain drain ? drains.remove(drain) : null;
+            if (asked != null) {
+                asked.complete(outcome);
+            }
+        });
+    }
+
+    void restore(ReplicatedState.Snapshot snapshot) {
+        post(now -> coordinator.restore(snapshot, now));
+    }
+
+    void elected(int term, Setbacks setbacks) {
+        post(now -> {
+            leadingTerm = term;
+            traffic.elections.increment();
+            coordinator.elected(term, setbacks.doubt(), setbacks.restart(), now);
+            LOG.info("leading in term {}", term);
+        });
+    }
+
+    void deposed() {
+        post(now -> {
+            LOG.info("no longer leading term {}", leadingTerm);
+            leadingTerm = null;
+            coordinator.deposed();
+            drains.values().forEach(asked -> asked.completeExceptionally(notLeading()));
+            drains.clear();
+        });
+    }
+
+    void confirmed(int term, long round) {
+        post(now -> coordinator.roundConfirmed(term, round, now));
+    }
+
+    /** Completes when the command has committed, or fails with an {@link ApiException}. */
+    CompletableFuture<Outcome> propose(Command.Drain drain) {
+        return CompletableFuture.supplyAsync(() -> proposeHere(drain), thread::execute)
+                .thenCompose(asked -> asked);
+    }
+
+    CompletableFuture<Observation> observe() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long now = MonotonicClock.nanos();
+                    return new Observation(coordinator.status(now), coordinator.livePeers(), now - tipSinceNanos, now);
+                },
+                thread::execute);
+    }
+
+    private CompletableFuture<Outcome> proposeHere(Command.Drain drain) {
+        Integer term = leadingTerm;
+        if (term == null) {
+            throw notLeading();
+        }
+        return drains.computeIfAbsent(drain, command -> {
+            member.propose(term, List.of(Replication.encode(command)));
+            return new CompletableFuture<>();
+        });
+    }
+
+    private static ApiException notLeading() {
+        return new ApiException(503, "no_leader", "the coordinator has no leader just now");
+    }
+
+    private void lookAtAudience() {
+        audience.look(leadingTerm != null, thread.nanos());
+        thread.schedule(this::lookAtAudience, Audience.LOOK_INTERVAL);
+    }
+
+    private final class LogEffects implements Effects {
+        @Override
+        public void propose(long term, Command command) {
+            traffic.proposals.increment();
+            member.propose(Math.toIntExact(term), List.of(Replication.encode(command)));
+        }
+
+        @Override
+        public void startRound(long term, long round) {
+            traffic.rounds.increment();
+            member.confirm(Math.toIntExact(term), round);
+        }
+
+        @Override
+        public void peersChanged() {
+            planner.peersChanged();
+        }
+
+        @Override
+        public void tipWasSlow(SlowTip account) {
+            LOG.info("{}", account);
+        }
+    }
+}

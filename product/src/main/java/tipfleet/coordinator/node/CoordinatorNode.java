@@ -1,0 +1,176 @@
+package tipfleet.coordinator.node;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.DiskLogFile;
+import tipfleet.coordinator.raft.Group;
+import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.DataDirectory;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.runtime.os.Metrics;
+import tipfleet.runtime.os.Resources;
+import tipfleet.runtime.os.SetupException;
+
+/**
+ * One coordinator node. It has three busy threads, so that none of their work can delay another's:
+ *
+ * <ul>
+ *   <li>{@code fleet} owns the coordinator and the links from replicas and the feed, with help from
+ *       {@link SpillingLoops more loops} in a very large fleet;
+ *   <li>{@code peers} carries the links to the other nodes, and answers quorum rounds;
+ *   <li>{@code log} runs Raft, and is the only one that waits for the disk.
+ * </ul>
+ */
+public final class CoordinatorNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+    private static final String LOG_FILE = "raft.log";
+    private static final String MOVES_FILE = "moves.json";
+    private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration FIRST_REMINDER = Duration.ofSeconds(5);
+    private static final Duration LATER_REMINDERS = Duration.ofSeconds(30);
+
+    private final Resources resources;
+    private final RaftMember member;
+
+    private CoordinatorNode(CoordinatorSettings settings, Network network, Resources resources) throws IOException {
+        this.resources = resources;
+        Group group = new Group(
+                settings.id(), List.copyOf(settings.seats().endpoints().keySet()));
+        DataDirectory data =
+                resources.add(open(settings.data(), network.credentials().cluster(), settings.id(), settings.seats()));
+        MoveRegister moves = new MoveRegister(data.resolve(MOVES_FILE), settings.seats());
+        ExecutorService planning = resources.add(Executors.newSingleThreadExecutor(LowPriority.threads("plan", 5)));
+        Scheduler logThread = logThread();
+        EventLoop peerLoop = stoppedAtClose(Transport.eventLoops("peers", 1)).next();
+        Traffic traffic = new Traffic();
+        EventLoopGroup fleetLoops = stoppedAtClose(SpillingLoops.create("fleet", traffic.openLinks::sum));
+        EventLoop fleetLoop = fleetLoops.next();
+
+        PeerLinks peers = new PeerLinks(
+                network,
+                peerLoop,
+                new PeerLinks.Introduction(
+                        group,
+                        Objects.requireNonNull(settings.seats().endpoints().get(settings.id()))),
+                moves);
+        RaftMember.Host raft = new RaftMember.Host(
+                new DiskLogFile(data.resolve(LOG_FILE)),
+                logThread,
+                new LoopScheduler(peerLoop),
+                peers::send,
+                new Random(),
+                InstantSource.system());
+        CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, settings.policy(), group, raft, traffic);
+        member = host.member();
+        FleetLinks links = new FleetLinks(host, moves.book(), traffic);
+        moves.onChange(links::announceMoves);
+
+        ApiClient api = resources.add(network.apiClient());
+        FleetReporter reporter = new FleetReporter(
+                settings.id(), host, moves.book(), api, settings.policy().fleetSize());
+        PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, traffic);
+        Metrics.diskFree(metrics, data);
+        ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
+        new AdminRoutes(host, moves, reporter, api)
+                .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics));
+        StatusPage.addTo(admin);
+
+        resources.add(network.listen(fleetLoops, Ports.internal(settings.port()), links.offers()));
+        peers.start(member, settings.port(), resources);
+        host.start();
+        admin.start();
+        // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
+        Thread.ofPlatform().daemon().name("rehearsal").start(Rehearsal::run);
+        logThread.schedule(() -> remindWhileRecovering(logThread), FIRST_REMINDER.toNanos());
+        LOG.info("{} is listening at {}", settings.id(), reporter.url(admin.endpoint()));
+    }
+
+    /** Makes a data folder that of a founding node. Each node of a new cluster needs this once; nothing else does. */
+    public static void format(Path data, String cluster, String id, Seats seats) {
+        try (DataDirectory folder = open(data, cluster, id, seats)) {
+            RaftMember.format(new DiskLogFile(folder.resolve(LOG_FILE)));
+        } catch (IOException e) {
+            throw new SetupException("cannot create a cluster in " + data + ": " + e.getMessage(), e);
+        }
+    }
+
+    public static CoordinatorNode start(CoordinatorSettings settings, Network network) throws IOException {
+        Resources resources = new Resources();
+        try {
+            return new CoordinatorNode(settings, network, resources);
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** A leader first hands over, and stays until its heir leads. */
+    @Override
+    public void close() {
+        if (member.handOver()) {
+            long deadline = System.nanoTime() + HAND_OVER_PATIENCE.toNanos();
+            while (!followsAnother() && System.nanoTime() - deadline < 0) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+            }
+        }
+        resources.close();
+    }
+
+    private boolean followsAnother() {
+        return member.leader().filter(member.group().peers()::contains).isPresent();
+    }
+
+    /** The label names every seat: with other seats a majority would be another set, and the log could lose entries. */
+    private static DataDirectory open(Path data, String cluster, String id, Seats seats) {
+        return DataDirectory.open(
+                data, cluster, id + " of " + String.join(",", seats.endpoints().keySet()));
+    }
+
+    private void remindWhileRecovering(Scheduler thread) {
+        if (!member.status().role().votes()) {
+            if (!member.awaited().isEmpty()) {
+                LOG.warn("{}", Alarms.recovering(member.awaited()));
+            }
+            thread.schedule(() -> remindWhileRecovering(thread), LATER_REMINDERS.toNanos());
+        }
+    }
+
+    private EventLoopGroup stoppedAtClose(EventLoopGroup loops) {
+        resources.add(() -> Transport.stop(loops));
+        return loops;
+    }
+
+    private Scheduler logThread() {
+        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().daemon().name("log").factory());
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        resources.add(() -> {
+            // An interrupt would close the file in mid-sync, which counts as a failed disk.
+            executor.shutdown();
+            executor.awaitTermination(2, TimeUnit.SECONDS);
+        });
+        return new LoopScheduler(executor);
+    }
+}

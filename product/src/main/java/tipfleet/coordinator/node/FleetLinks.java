@@ -1,0 +1,163 @@
+package tipfleet.coordinator.node;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.leader.Coordinator;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToFeed;
+import tipfleet.protocol.message.ToReplica;
+import tipfleet.runtime.control.AddressBook;
+import tipfleet.runtime.control.CoordinatorLinks;
+import tipfleet.runtime.control.Downlink.ForFeed;
+import tipfleet.runtime.control.Downlink.ForReplica;
+import tipfleet.runtime.control.Move;
+import tipfleet.runtime.net.Link;
+import tipfleet.runtime.net.LinkHandler;
+import tipfleet.runtime.net.Service;
+import tipfleet.runtime.os.MonotonicClock;
+
+/** The links that replicas and the feed dial to this node. They are spread over the fleet's event loops. */
+final class FleetLinks {
+    private final CoordinatorHost host;
+    private final Coordinator coordinator;
+    private final AddressBook book;
+    private final Traffic traffic;
+    private final Replicas replicas = new Replicas();
+    private final Feeds feeds = new Feeds();
+
+    FleetLinks(CoordinatorHost host, AddressBook book, Traffic traffic) {
+        this.host = host;
+        this.coordinator = host.coordinator();
+        this.book = book;
+        this.traffic = traffic;
+    }
+
+    List<Service.Offer<?, ?>> offers() {
+        return List.of(
+                CoordinatorLinks.REPLICA_SERVICE.handledBy(replicas), CoordinatorLinks.FEED_SERVICE.handledBy(feeds));
+    }
+
+    void announceMoves() {
+        replicas.announceMoves();
+        feeds.announceMoves();
+    }
+
+    /** Links that bring {@code U}, and take back {@code M} wrapped as {@code D}. */
+    private abstract class Links<U, M, D> implements LinkHandler<U, D> {
+        private final Map<Link<D>, Connection> connections = new ConcurrentHashMap<>();
+
+        final class Connection implements Outbox<M> {
+            final AtomicReference<@Nullable U> unread = new AtomicReference<>();
+            final AtomicLong heardAt = new AtomicLong(MonotonicClock.nanos());
+            private final Link<D> link;
+
+            Connection(Link<D> link) {
+                this.link = link;
+            }
+
+            @Override
+            public void send(M message) {
+                traffic.sent.increment();
+                link.send(wrap(message, List.of()));
+            }
+        }
+
+        abstract D wrap(@Nullable M message, List<Move> moves);
+
+        abstract void onOpened(Connection connection);
+
+        abstract void onReceived(Connection connection, U message);
+
+        abstract void onClosed(Connection connection);
+
+        @Override
+        public void opened(Link<D> link) {
+            Connection connection = new Connection(link);
+            connections.put(link, connection);
+            traffic.openLinks.increment();
+            link.send(wrap(null, book.moves()));
+            onOpened(connection);
+        }
+
+        @Override
+        public void received(Link<D> link, U message) {
+            traffic.received.increment();
+            onReceived(Objects.requireNonNull(connections.get(link)), message);
+        }
+
+        @Override
+        public void closed(Link<D> link) {
+            traffic.openLinks.decrement();
+            onClosed(Objects.requireNonNull(connections.remove(link)));
+        }
+
+        void announceMoves() {
+            D news = wrap(null, book.moves());
+            connections.keySet().forEach(link -> link.send(news));
+        }
+    }
+
+    private final class Replicas extends Links<ToCoordinator, ToReplica, ForReplica> {
+        @Override
+        ForReplica wrap(@Nullable ToReplica message, List<Move> moves) {
+            return new ForReplica(message, moves);
+        }
+
+        @Override
+        void onOpened(Connection connection) {
+            traffic.replicasHeardAt.add(connection.heardAt);
+            host.post(now -> coordinator.replicaLinkOpened(connection, now));
+        }
+
+        /**
+         * A renewal replaces one that is still waiting, as it says all that the older did. This bounds the queue. It also
+         * lets an overloaded leader recover: the answer to a stale renewal asks for another at once, so answering each
+         * would keep every one of them going round for as long as the overload that they cause.
+         */
+        @Override
+        void onReceived(Connection connection, ToCoordinator renewal) {
+            connection.heardAt.setRelease(MonotonicClock.nanos());
+            if (connection.unread.getAndSet(renewal) == null) {
+                host.post(now -> coordinator.fromReplica(
+                        connection, Objects.requireNonNull(connection.unread.getAndSet(null)), now));
+            }
+        }
+
+        @Override
+        void onClosed(Connection connection) {
+            traffic.replicasHeardAt.remove(connection.heardAt);
+            host.post(now -> coordinator.replicaLinkClosed(connection));
+        }
+    }
+
+    private final class Feeds extends Links<FromFeed, ToFeed, ForFeed> {
+        @Override
+        ForFeed wrap(@Nullable ToFeed message, List<Move> moves) {
+            return new ForFeed(message, moves);
+        }
+
+        @Override
+        void onOpened(Connection connection) {
+            traffic.feedLinks.increment();
+            host.post(now -> coordinator.feedLinkOpened(connection));
+        }
+
+        @Override
+        void onReceived(Connection connection, FromFeed message) {
+            host.post(now -> coordinator.fromFeed(connection, message));
+        }
+
+        @Override
+        void onClosed(Connection connection) {
+            traffic.feedLinks.decrement();
+            host.post(now -> coordinator.feedLinkClosed(connection));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package tipfleet.coordinator.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.leader.Coordinator;
+import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.leader.FleetStatus.Wait;
+import tipfleet.protocol.leader.LivePeers;
+import tipfleet.protocol.mesh.Topology;
+import tipfleet.runtime.os.Lifecycle;
+
+/** Plans who pulls blocks from whom, off the coordinator's thread and one plan at a time. Owned by that thread. */
+final class SourcePlanner {
+    private static final long GATHER_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final long GATHER_NANOS_A_LINK = 200_000;
+
+    /** After a plan, rest this many times as long as it took: a storm in a large fleet then costs a bounded share. */
+    private static final int REST_FACTOR = 4;
+
+    /** Longer than a block, or the first of a fork's burst, takes to reach most replicas. */
+    private static final long STUCK_NANOS = MILLISECONDS.toNanos(1_500);
+
+    private final Coordinator coordinator;
+    private final Scheduler thread;
+    private final Executor planning;
+    private final LongSupplier links;
+    private boolean stale;
+    private boolean busy;
+    private int feedTurn;
+    private int stuckChecks;
+
+    SourcePlanner(Coordinator coordinator, Scheduler thread, Executor planning, LongSupplier links) {
+        this.links = links;
+        this.coordinator = coordinator;
+        this.thread = thread;
+        this.planning = planning;
+        thread.schedule(this::watchSpread, STUCK_NANOS);
+    }
+
+    void peersChanged() {
+        stale = true;
+        if (!busy) {
+            busy = true;
+            thread.schedule(this::planIfStale, gatherNanos());
+        }
+    }
+
+    /**
+     * Every block enters the fleet through the feed's few sinks. If just those have full disks, or have lost their way to
+     * the feed, no replica gets ahead of another and nobody is benched. So while blocks fail to spread, others get a turn.
+     */
+    private void watchSpread() {
+        FleetStatus.Leading leading = coordinator.status(thread.nanos()).leading();
+        boolean stuck = leading != null
+                && leading.waitingNanos() >= STUCK_NANOS
+                && (leading.waitingFor() == Wait.COPIES || leading.waitingFor() == Wait.MOST_REPLICAS);
+        stuckChecks = stuck ? stuckChecks + 1 : 0;
+        if (stuckChecks > 1) {
+            feedTurn++;
+            peersChanged();
+        }
+        thread.schedule(this::watchSpread, STUCK_NANOS);
+    }
+
+    /**
+     * Long enough for a new leader to have heard everyone. A plan for part of the fleet sends each replica sources that
+     * the next plan replaces, when renewals are most urgent; meanwhile it keeps those that it has.
+     */
+    private long gatherNanos() {
+        return Math.max(GATHER_NANOS, links.getAsLong() * GATHER_NANOS_A_LINK);
+    }
+
+    private void planIfStale() {
+        busy = stale;
+        if (!stale) {
+            return;
+        }
+        stale = false;
+        long startNanos = thread.nanos();
+        LivePeers peers = coordinator.livePeers();
+        int turn = feedTurn;
+        planning.execute(Lifecycle.orCrash(() -> {
+            Map<String, Sources> plan = Topology.plan(peers.feeds(), peers.replicas(), peers.serving(), turn);
+            thread.execute(() -> {
+                coordinator.assignSources(plan);
+                long rest = Math.min(REST_FACTOR * (thread.nanos() - startNanos), 25 * GATHER_NANOS);
+                thread.schedule(this::planIfStale, Math.max(rest, gatherNanos()));
+            });
+        }));
+    }
+}

@@ -1,0 +1,224 @@
+package tipfleet.coordinator.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
+import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
+import io.microraft.report.RaftTerm;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.coordinator.raft.Translation.Batch;
+import tipfleet.coordinator.raft.Translation.Seat;
+import tipfleet.protocol.ledger.Bytes;
+
+/** A recovered member's MicroRaft node. Owned by the log's thread, except where stated. */
+final class Consensus implements Transport, StateMachine {
+    /** With batches of 32 KB, this keeps the file and a copy for a recovering peer under 16 MB plus the state. */
+    static final int ENTRIES_BETWEEN_SNAPSHOTS = 256;
+
+    /** Longer than the fsync hiccups of a disk shared with imports; short enough to elect another within a second. */
+    private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
+
+    private interface Write {
+        void run() throws IOException;
+    }
+
+    private final Group group;
+    private final DurableLog log;
+    private final Postbox postbox;
+    private final LogListener listener;
+    private final Translation translation;
+    private final RaftTime time;
+    private final RaftNode node;
+    private final Scheduler thread;
+    private final Consumer<IOException> onDiskFailure;
+    private final Courtesy courtesy = new Courtesy();
+    private final Heartbeats heartbeats = new Heartbeats();
+    private @Nullable Batch termOpener;
+    private @Nullable Leadership leadership;
+
+    Consensus(
+            Group group,
+            DurableLog log,
+            Postbox postbox,
+            LogListener listener,
+            Scheduler thread,
+            Random random,
+            Consumer<IOException> onDiskFailure) {
+        this.onDiskFailure = onDiskFailure;
+        this.group = group;
+        this.log = log;
+        this.postbox = postbox;
+        this.listener = listener;
+        this.thread = thread;
+        this.translation = new Translation(group);
+        this.time = new RaftTime(thread, random, log::syncNanos);
+        this.node = RaftNode.newBuilder()
+                .setGroupId(Translation.GROUP_ID)
+                .setRestoredState(translation.restored(log.term(), log.vote(), log.image()))
+                .setConfig(RaftTime.timeouts()
+                        .setCommitCountToTakeSnapshot(ENTRIES_BETWEEN_SNAPSHOTS)
+                        .setAppendEntriesRequestBatchSize(32)
+                        .setTransferSnapshotsFromFollowersEnabled(false)
+                        .build())
+                .setExecutor(time)
+                .setClock(time.clock())
+                .setRandom(random)
+                .setStore(new LogStore(log, () -> write(log::sync)))
+                .setTransport(this)
+                .setStateMachine(this)
+                .setRaftNodeReportListener(this::changed)
+                .build();
+    }
+
+    void start() {
+        node.start();
+    }
+
+    /** For good. What is left of the task under way can write, send and apply nothing. */
+    void stop() {
+        time.stop();
+        if (leadership != null) {
+            leadership = null;
+            listener.deposed();
+        }
+    }
+
+    /** Safe for any thread. It has risen before any vote in a later term is sent. */
+    int term() {
+        return node.getTerm().getTerm();
+    }
+
+    /** Safe for any thread. */
+    @Nullable
+    String leader() {
+        return Translation.name(node.getTerm().getLeaderEndpoint());
+    }
+
+    /** Safe for any thread. */
+    boolean leads(int term) {
+        RaftTerm now = node.getTerm();
+        return now.getTerm() == term && new Seat(group.self()).equals(now.getLeaderEndpoint());
+    }
+
+    /** Safe for any thread. A disk that is always slow is not stuck, and one task may sync it a few times. */
+    boolean isStuck(long nowNanos, long usualSyncNanos) {
+        return nowNanos - time.lastTaskNanos() > STUCK_NANOS + 3 * usualSyncNanos;
+    }
+
+    /** Queues the message as the thread's next task. */
+    void receive(String peer, PeerMessage.Raft message) {
+        node.handle(translation.fromWire(peer, message));
+    }
+
+    void propose(int term, List<Bytes> commands) {
+        if (leadership != null && leadership.term() == term) {
+            leadership.propose(commands);
+        }
+    }
+
+    /** Returns false if this member does not lead, or is handing over already. */
+    boolean handOver(String heir) {
+        return leadership != null && leadership.handOver(heir);
+    }
+
+    /** A hint only: the pre-vote fails unless a majority has lost the leader too. */
+    void suspect(String peer) {
+        time.execute(() -> {
+            if (peer.equals(leader())) {
+                time.skipTimeout();
+            }
+        });
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        write(log::syncTerm);
+        if (!time.isStopped()) {
+            PeerMessage.Raft outgoing = Translation.toWire(message);
+            String peer = ((Seat) target).id();
+            long now = thread.nanos();
+            if (courtesy.allows(outgoing, now, log.syncNanos()) && !heartbeats.isRepeat(peer, outgoing, now)) {
+                postbox.send(peer, outgoing);
+            }
+        }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+        Batch opener = new Batch(List.of());
+        termOpener = opener;
+        return opener;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // Every term's opener is equal; only this term's is the same object.
+    public Object runOperation(long commitIndex, Object operation) {
+        if (time.isStopped()) {
+            return commitIndex;
+        }
+        try {
+            ((Batch) operation).commands().forEach(listener::apply);
+            if (operation == termOpener && leads(term())) {
+                leadership = new Leadership(term(), node, listener::failed);
+                listener.elected(term(), postbox.setbacks());
+            }
+        } catch (RuntimeException e) {
+            // MicroRaft would skip the entry and carry on.
+            listener.failed(e);
+        }
+        return commitIndex;
+    }
+
+    @Override
+    public void takeSnapshot(long commitIndex, Consumer<Object> chunks) {
+        chunks.accept(listener.snapshot());
+    }
+
+    @Override
+    public void installSnapshot(long commitIndex, List<Object> chunks) {
+        try {
+            listener.restore((Bytes) chunks.getFirst());
+        } catch (RuntimeException e) {
+            listener.failed(e);
+        }
+    }
+
+    /** MicroRaft is never told of a failure: it would stop for good on some paths, and carry on regardless on others. */
+    private void write(Write write) {
+        try {
+            if (!time.isStopped()) {
+                write.run();
+            }
+        } catch (IOException e) {
+            onDiskFailure.accept(e);
+        }
+    }
+
+    private void changed(RaftNodeReport report) {
+        if (report.getReason() == RaftNodeReportReason.FATAL_FAILURE) {
+            listener.failed(new IOException("the replicated log has stopped; the error logged above says why"));
+        }
+        if (report.getTerm().getLeaderEndpoint() != null) {
+            time.leaderFound();
+        }
+        if (leadership != null && report.getRole() != RaftRole.LEADER) {
+            leadership = null;
+            listener.deposed();
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package tipfleet.coordinator.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import tipfleet.coordinator.raft.MemberStatus.Role;
+
+/** What the peers last said of themselves. Safe for any thread. */
+final class PeerWatch {
+    static final long HELLO_NANOS = MILLISECONDS.toNanos(200);
+    private static final long FRESH_NANOS = 3 * HELLO_NANOS;
+
+    private record Heard(MemberStatus status, long atNanos) {}
+
+    private final Map<String, Heard> peers = new TreeMap<>();
+
+    synchronized void heard(String peer, MemberStatus status, long nowNanos) {
+        peers.put(peer, new Heard(status, nowNanos));
+    }
+
+    synchronized void lost(String peer) {
+        peers.remove(peer);
+    }
+
+    synchronized SortedMap<String, MemberStatus> recent(long nowNanos) {
+        SortedMap<String, MemberStatus> recent = new TreeMap<>();
+        peers.forEach((peer, heard) -> {
+            if (nowNanos - heard.atNanos() < FRESH_NANOS) {
+                recent.put(peer, heard.status());
+            }
+        });
+        return recent;
+    }
+
+    /** The suitable follower with the quickest disk, among those that have entries of this term. */
+    Optional<String> heir(int term, Predicate<MemberStatus> suitable, long nowNanos) {
+        return recent(nowNanos).entrySet().stream()
+                .filter(peer -> peer.getValue().role() == Role.FOLLOWER
+                        && peer.getValue().end().term() == term
+                        && suitable.test(peer.getValue()))
+                .min(Comparator.comparingLong(peer -> peer.getValue().slowestSyncNanos()))
+                .map(Map.Entry::getKey);
+    }
+}

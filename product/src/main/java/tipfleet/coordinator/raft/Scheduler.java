@@ -1,0 +1,12 @@
+package tipfleet.coordinator.raft;
+
+/** One thread and its clock. Tasks that are due at once run in the order given. */
+public interface Scheduler {
+    long nanos();
+
+    void schedule(Runnable task, long delayNanos);
+
+    default void execute(Runnable task) {
+        schedule(task, 0);
+    }
+}

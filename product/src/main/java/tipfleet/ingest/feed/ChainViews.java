@@ -1,0 +1,68 @@
+package tipfleet.ingest.feed;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.ingest.publish.LedgerView;
+import tipfleet.ingest.publish.Receipt;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
+
+/** What the chain means to a publisher. */
+final class ChainViews {
+    private ChainViews() {}
+
+    /** What became of a block that was registered, or null while neither it nor a newer one has been the tip. */
+    static Receipt.@Nullable Status fate(Hash block, Chain chain) {
+        Registered entry = chain.find(block);
+        if (entry == null) {
+            return chain.known(block) == null ? Receipt.Status.ABANDONED : Receipt.Status.TIP;
+        }
+        if (entry.served()) {
+            return Receipt.Status.TIP;
+        }
+        // A return to its branch has made it wanted again, even though the tip is newer.
+        boolean passedOver =
+                chain.tipOrder() > entry.order() && !chain.headBranch().contains(entry);
+        return passedOver ? Receipt.Status.ABANDONED : null;
+    }
+
+    static long finalHeight(Chain chain) {
+        Tip tip = chain.tip();
+        Chain.Root root = chain.root();
+        return Math.max(tip == null ? -1 : tip.finalHeight(), root == null ? -1 : root.height());
+    }
+
+    /** The blocks that the tip has still to reach, oldest first. */
+    static List<BlockInfo> backlog(Chain chain) {
+        return chain.headBranch().stream()
+                .filter(entry -> !entry.served())
+                .map(Registered::block)
+                .toList();
+    }
+
+    static LedgerView ledger(Chain chain, Predicate<BlockInfo> stored) {
+        Registered head = chain.head();
+        Tip tip = chain.tip();
+        Stream<BlockInfo> newestFinal = chain.recentSettled().reversed().stream()
+                .filter(entry -> !entry.abandoned())
+                .limit(1)
+                .map(Settled::block);
+        return new LedgerView(
+                head == null ? null : head.block().header(),
+                tip == null ? null : tip.block().header(),
+                finalHeight(chain),
+                Stream.concat(newestFinal, chain.blocks().stream().map(Registered::block))
+                        .map(BlockInfo::header)
+                        .toList(),
+                backlog(chain).stream()
+                        .filter(stored.negate())
+                        .map(BlockInfo::hash)
+                        .toList());
+    }
+}

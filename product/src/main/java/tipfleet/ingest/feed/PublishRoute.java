@@ -1,0 +1,90 @@
+package tipfleet.ingest.feed;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.Receipt;
+import tipfleet.runtime.net.ApiCall;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.ApiServer;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.blockfile.InvalidBlockException;
+import tipfleet.storage.blockjson.MalformedBlockException;
+
+/** {@code POST /v1/blocks}. */
+final class PublishRoute implements ApiServer.Handler {
+    private final BodyBudget budget;
+    private final Intake intake;
+    private final Registrar registrar;
+    private final Counter outcomes;
+    private final Histogram acceptSeconds;
+
+    PublishRoute(BodyBudget budget, Intake intake, Registrar registrar, PrometheusRegistry metrics) {
+        this.budget = budget;
+        this.intake = intake;
+        this.registrar = registrar;
+        outcomes = Counter.builder()
+                .name("tipfleet_feed_posts")
+                .help("Posted blocks, by outcome: accepted, or the error's code.")
+                .labelNames("outcome")
+                .withoutExemplars()
+                .register(metrics);
+        acceptSeconds = Histogram.builder()
+                .name("tipfleet_feed_accept_seconds")
+                .help("From a request's first byte until its block is stored and registered.")
+                .classicOnly()
+                .withoutExemplars()
+                .register(metrics);
+    }
+
+    @Override
+    public void handle(ApiCall call) throws IOException, InterruptedException {
+        String wait = call.parameter("wait");
+        if (wait != null && !wait.equals("tip")) {
+            throw ApiException.badRequest("wait: the only value is tip");
+        }
+        Receipt receipt = counted(call);
+        call.respondJson(
+                202, wait != null && receipt.status() == Receipt.Status.ACCEPTED ? awaitTip(receipt) : receipt);
+    }
+
+    private Receipt counted(ApiCall call) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        try {
+            Receipt receipt = accept(call);
+            acceptSeconds.observe((System.nanoTime() - startNanos) / 1e9);
+            outcomes.labelValues("accepted").inc();
+            return receipt;
+        } catch (ApiException e) {
+            outcomes.labelValues(e.code()).inc();
+            throw e;
+        }
+    }
+
+    private Receipt accept(ApiCall call) throws IOException, InterruptedException {
+        BodyForm form = BodyForm.of(call.header("Content-Type"));
+        String length = call.header("Content-Length");
+        try (InputStream body = budget.admit(call.body(), length == null ? 0 : Long.parseLong(length), form.weight)) {
+            EncodedBlock encoded = EncodedBlock.of(form.read(body));
+            return new Receipt(encoded.info().height(), encoded.info().hash(), intake.accept(encoded));
+        } catch (MalformedBlockException | InvalidBlockException e) {
+            throw ApiException.badRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Receipt awaitTip(Receipt accepted) throws InterruptedException {
+        Receipt.Status fate = registrar.await(FeedClient.TIP_WAIT, chain -> ChainViews.fate(accepted.hash(), chain));
+        if (fate == null) {
+            throw new ApiException(
+                    503,
+                    "tip_not_reached",
+                    "the block is registered, but the tip has not reached it in %d s; post it again to wait longer"
+                            .formatted(FeedClient.TIP_WAIT.toSeconds()));
+        }
+        registrar.awaitHandover();
+        return new Receipt(accepted.height(), accepted.hash(), fate);
+    }
+}

@@ -1,0 +1,41 @@
+package tipfleet.ingest.follow;
+
+import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
+import org.bouncycastle.util.Arrays;
+import org.bouncycastle.util.BigIntegers;
+
+/** Ethereum's recursive length prefix encoding (Yellow Paper, appendix B). */
+final class Rlp {
+    private static final int STRING = 0x80;
+    private static final int LIST = 0xc0;
+    private static final int LONGEST_SHORT_FORM = 55;
+
+    private Rlp() {}
+
+    static byte[] bytes(byte[] value) {
+        return value.length == 1 && value[0] >= 0 ? value : prefixed(STRING, value);
+    }
+
+    static byte[] number(BigInteger value) {
+        return bytes(value.signum() == 0 ? new byte[0] : BigIntegers.asUnsignedByteArray(value));
+    }
+
+    /** A list of items that are already encoded. */
+    static byte[] list(byte[]... items) {
+        return prefixed(LIST, Arrays.concatenate(items));
+    }
+
+    private static byte[] prefixed(int kind, byte[] payload) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(payload.length + 5);
+        if (payload.length <= LONGEST_SHORT_FORM) {
+            out.write(kind + payload.length);
+        } else {
+            byte[] length = BigIntegers.asUnsignedByteArray(BigInteger.valueOf(payload.length));
+            out.write(kind + LONGEST_SHORT_FORM + length.length);
+            out.writeBytes(length);
+        }
+        out.writeBytes(payload);
+        return out.toByteArray();
+    }
+}

@@ -1,0 +1,27 @@
+package tipfleet.ingest.publish;
+
+import java.io.IOException;
+import tipfleet.runtime.net.ApiException;
+
+/** The feed refused, and the same request would be refused again. */
+public final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final String code;
+
+    RefusedException(ApiException answer) {
+        super("the feed refused (" + answer.code() + "): " + answer.getMessage(), answer);
+        status = answer.status();
+        code = answer.code();
+    }
+
+    public int status() {
+        return status;
+    }
+
+    /** Such as {@code unknown_parent}, {@code conflicting_block} or {@code fork_too_deep}. */
+    public String code() {
+        return code;
+    }
+}

@@ -1,0 +1,10 @@
+package tipfleet.protocol.chain;
+
+/**
+ * The block that every answer comes from.
+ *
+ * @param epoch rises by one with each new tip
+ * @param finalHeight no fork replaces a block at or below this height; it may lie below the first block. It is fixed
+ *     when the tip is chosen, and no block is the tip twice, so answers may depend on it
+ */
+public record Tip(long epoch, BlockInfo block, long finalHeight) {}

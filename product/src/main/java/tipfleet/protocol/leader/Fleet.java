@@ -1,0 +1,233 @@
+package tipfleet.protocol.leader;
+
+import static tipfleet.protocol.ReplicaState.BENCHED;
+import static tipfleet.protocol.ReplicaState.CATCHING_UP;
+import static tipfleet.protocol.ReplicaState.GONE;
+import static tipfleet.protocol.ReplicaState.SERVING;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.log.RosterEntry;
+
+/**
+ * The leader's replicas, and the rules for their states. States decide whom the tip waits for, which is a matter of
+ * progress only: safety rests on each member's {@link GrantedLease}, which is honoured in every state.
+ */
+final class Fleet {
+    /** Looking for silent replicas visits them all, so it is not done more often than this. */
+    private static final long SWEEP_SPACING = 20 * Timing.MILLISECOND;
+
+    private final Replay log;
+    private final RosterLog rosterLog;
+    private final RollCall rollCall;
+    private final Standstill standstill;
+    private final Effects effects;
+    private final Census census;
+    private final Map<String, Member> members = new LinkedHashMap<>();
+    /** Until the others have reported to a new leader, a stuck replica seems to keep up with them. */
+    private final long paceKnownAt;
+
+    private long nextSweepAt;
+    private long benchings;
+    private long faultSeenAt;
+
+    Fleet(
+            long electedAt,
+            Policy policy,
+            Replay log,
+            RosterLog rosterLog,
+            RollCall rollCall,
+            Standstill standstill,
+            Effects effects) {
+        this.standstill = standstill;
+        this.log = log;
+        this.rosterLog = rosterLog;
+        this.rollCall = rollCall;
+        this.effects = effects;
+        this.census = new Census(policy, log);
+        this.paceKnownAt = electedAt + Timing.RENEWAL_INTERVAL;
+        this.nextSweepAt = electedAt;
+        this.faultSeenAt = electedAt;
+        // An earlier leader granted only what a quorum round before this election covered.
+        long inheritedEnd = electedAt + Timing.atMost(Timing.LEASE);
+        for (RosterEntry entry : log.state().roster()) {
+            boolean leased = entry.state() == SERVING && entry.readMode() == ReadMode.LEASE;
+            long leaseEnd = leased ? inheritedEnd : log.lingeringLeaseEnd(entry.id());
+            add(new Member(entry, leaseEnd, electedAt));
+        }
+    }
+
+    Collection<Member> members() {
+        return members.values();
+    }
+
+    Census census() {
+        return census;
+    }
+
+    long benchings() {
+        return benchings;
+    }
+
+    /** When a replica was last found to be gone; or the election, which hides what the last leader had found. */
+    long faultSeenAt() {
+        return faultSeenAt;
+    }
+
+    /** The incarnation that has this id. It keeps the id until it is logged as gone and its lease has ended. */
+    @Nullable
+    Member find(String id) {
+        return members.get(id);
+    }
+
+    Member add(Member member) {
+        members.put(member.id, member);
+        member.drained = log.state().isDrained(member.id);
+        census.recount(member, log.chain().lastFork());
+        return member;
+    }
+
+    /** Puts a member that has just been heard from where its report says that it belongs. */
+    void place(Member member, long now) {
+        census.recount(member, log.chain().lastFork());
+        if (member.state == BENCHED) {
+            member.probation.observe(member.holdsTip(log.tipOrder()), census.shortGraceNanos(), now);
+        }
+        ReplicaState state = rightfulState(member, now);
+        if (member.state == BENCHED && state == SERVING) {
+            member.probation.returned(now);
+        }
+        move(member, state, now);
+        nextSweepAt = Math.min(nextSweepAt, member.left ? now + SWEEP_SPACING : member.silentAt());
+    }
+
+    void bench(Member member, long now) {
+        benchings++;
+        member.probation.benched(now);
+        move(member, BENCHED, now);
+    }
+
+    void drainChanged(Member member, long now) {
+        member.drained = log.state().isDrained(member.id);
+        census.recount(member, log.chain().lastFork());
+        if (member.drained && member.state != GONE) {
+            move(member, BENCHED, now);
+        }
+    }
+
+    void forked() {
+        members.values().forEach(member -> census.recount(member, log.chain().lastFork()));
+    }
+
+    /** Those who got to the new tip before they could join, or who lack it after all, move now. */
+    void tipMoved(long now) {
+        for (Member member : members.values()) {
+            if (member.state != GONE && member.holdings != null) {
+                place(member, now);
+            }
+        }
+    }
+
+    /** Removes the silent, and frees the ids of those who are gone for certain. */
+    void advance(long now) {
+        if (now < nextSweepAt) {
+            return;
+        }
+        long next = Timing.NEVER;
+        for (Member member : List.copyOf(members.values())) {
+            if (now >= member.silentAt()) {
+                move(member, GONE, now);
+            }
+            if (member.state != GONE) {
+                next = Math.min(next, member.silentAt());
+            } else if (member.proposedState == GONE && member.committedState == GONE && now >= member.lease.end()) {
+                members.remove(member.id);
+            } else {
+                next = Math.min(next, member.lease.end());
+            }
+        }
+        nextSweepAt = Math.max(next, now + SWEEP_SPACING);
+    }
+
+    long nextDeadline() {
+        return nextSweepAt;
+    }
+
+    /** How many entries of the settled log every live holder of this successor has stored. */
+    long appliedByHoldersOf(Registered block) {
+        long applied = Long.MAX_VALUE;
+        for (Member member : members.values()) {
+            if (member.state != GONE
+                    && member.holdings != null
+                    && member.progress(log.chain().lastFork()) >= block.order()) {
+                applied = Math.min(applied, member.holdings.applied());
+            }
+        }
+        return applied;
+    }
+
+    LivePeers livePeers(List<Peer> feeds) {
+        List<Peer> replicas = new ArrayList<>();
+        Set<String> serving = new LinkedHashSet<>();
+        for (Member member : members.values()) {
+            if (member.peer != null && member.state != GONE) {
+                replicas.add(member.peer);
+                if (member.state == SERVING) {
+                    serving.add(member.id);
+                }
+            }
+        }
+        return new LivePeers(feeds, replicas, serving);
+    }
+
+    private ReplicaState rightfulState(Member member, long now) {
+        if (member.left) {
+            return GONE;
+        } else if (member.drained) {
+            return BENCHED;
+        } else if (log.tipOrder() < rollCall.oldestServable()) {
+            return CATCHING_UP;
+        } else if (member.state == SERVING) {
+            return member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
+        } else if (member.state == BENCHED && member.holdings != null) {
+            boolean mayReturn = member.probation.isOver(now) && now >= paceKnownAt;
+            return isFit(member) && (mayReturn || census.mostAreBenched()) ? SERVING : BENCHED;
+        }
+        return isFit(member) ? SERVING : CATCHING_UP;
+    }
+
+    /** It holds the tip, and would not hold back a block that most already have. */
+    private boolean isFit(Member member) {
+        if (member.holdings == null || !member.holdsTip(log.tipOrder())) {
+            return false;
+        }
+        long pace = census.heldByHalf();
+        return (member.holdings.complete() || !census.anyComplete())
+                && (pace <= log.tipOrder() || member.progress(log.chain().lastFork()) >= pace);
+    }
+
+    private void move(Member member, ReplicaState state, long now) {
+        if (member.state != state) {
+            faultSeenAt = state == GONE ? now : faultSeenAt;
+            boolean served = member.state == SERVING;
+            member.state = state;
+            if (served) {
+                standstill.stoppedServing(member);
+            }
+            census.recount(member, log.chain().lastFork());
+            rosterLog.changed(member);
+            effects.peersChanged();
+        }
+    }
+}

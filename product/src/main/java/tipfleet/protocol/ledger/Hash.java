@@ -1,0 +1,51 @@
+package tipfleet.protocol.ledger;
+
+import java.nio.ByteBuffer;
+
+/** 32 bytes, as four big-endian words: the name of a block or transaction, or a content digest. */
+public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Hash> {
+    public static final int BYTES = 32;
+
+    public static Hash parse(CharSequence text) {
+        return of(Hex.parse(text, BYTES));
+    }
+
+    public static Hash of(byte[] bytes) {
+        if (bytes.length != BYTES) {
+            throw new IllegalArgumentException("a hash has 32 bytes, not " + bytes.length);
+        }
+        return read(ByteBuffer.wrap(bytes));
+    }
+
+    /** Reads from a big-endian buffer. */
+    public static Hash read(ByteBuffer in) {
+        return new Hash(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+    }
+
+    /** Writes to a big-endian buffer, and returns it. */
+    public ByteBuffer write(ByteBuffer out) {
+        return out.putLong(w0).putLong(w1).putLong(w2).putLong(w3);
+    }
+
+    public byte[] toBytes() {
+        return write(ByteBuffer.allocate(BYTES)).array();
+    }
+
+    /** The first four bytes, for logs and displays. */
+    public String abbreviated() {
+        return toString().substring(0, 10);
+    }
+
+    @Override
+    public int compareTo(Hash other) {
+        int order = Long.compareUnsigned(w0, other.w0);
+        order = order != 0 ? order : Long.compareUnsigned(w1, other.w1);
+        order = order != 0 ? order : Long.compareUnsigned(w2, other.w2);
+        return order != 0 ? order : Long.compareUnsigned(w3, other.w3);
+    }
+
+    @Override
+    public String toString() {
+        return Hex.format(toBytes());
+    }
+}

@@ -1,0 +1,2 @@
+/** Which replicas exchange blocks with which. */
+package tipfleet.protocol.mesh;

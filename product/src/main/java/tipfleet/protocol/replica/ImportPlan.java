@@ -1,0 +1,210 @@
+package tipfleet.protocol.replica;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.Holdings;
+
+/**
+ * What a replica should do about its blocks, given the chain and its store.
+ *
+ * <p>One thread must make the plans, each from a chain at least as new as the last, and carry out a plan's discards
+ * before it makes the next. Then no block is reported as held while it is being deleted.
+ *
+ * <p>Only fetching runs ahead of the chain that the replica has stored. So a coordinator that has lost its log finds, in
+ * the stored chains, every block that can have been the tip and every entry that has been applied.
+ *
+ * @param unapplied the settled entries to merge or archive, in order, from the first that the store lacks
+ * @param applicable the first of those, which may be applied now
+ * @param logGap whether entries after those are missing, and must be read from a peer's settled log
+ * @param fetch the files to get, most urgent first
+ * @param discard the files to delete, before any fetch
+ * @param holdings what to report; null while a block of the final chain is missing
+ * @param retainedBytes the size of the unapplied files that are kept
+ */
+public record ImportPlan(
+        List<Settled> unapplied,
+        List<Settled> applicable,
+        boolean logGap,
+        List<BlockInfo> fetch,
+        List<BlockInfo> discard,
+        @Nullable Holdings holdings,
+        long retainedBytes) {
+
+    /**
+     * Bounds on retention. The blocks that the tip needs, and the head's branch up to its first successor, are
+     * fetched whatever their size, or the tip could never move again.
+     *
+     * @param blocksAhead how many successors of the tip to import
+     * @param retainedBytes the budget for block files that are neither merged nor archived
+     */
+    public record Limits(int blocksAhead, long retainedBytes) {
+        /** At 25 MB a block: 16 blocks of fork window, 16 ahead, and 8 for merges and abandoned branches. */
+        public static final Limits DEFAULT = new Limits(16, 1_000_000_000);
+
+        public Limits {
+            if (blocksAhead < 1 || retainedBytes < 1) {
+                throw new IllegalArgumentException("the retention limits must be positive");
+            }
+        }
+    }
+
+    /** Imports stop when this many settled blocks wait to be applied, however small they are. */
+    private static final int MAX_BACKLOG = 1_024;
+
+    public static ImportPlan of(Chain chain, Stock stock, Limits limits) {
+        List<Settled> unapplied = contiguous(stock.applied(), stock.unapplied(), chain.recentSettled());
+        boolean logGap = stock.applied() + unapplied.size() < chain.settledCount();
+        Selection wanted = new Selection(stock.files(), limits.retainedBytes());
+
+        boolean caughtUp = selectSettled(unapplied, wanted, limits) && !logGap;
+        // Applying needs nothing from the ledger, so waiting for a backlog cannot deadlock.
+        boolean backlogged = wanted.bytes > limits.retainedBytes() / 2 && unapplied.size() > limits.blocksAhead();
+        selectTree(chain, wanted, limits, caughtUp && !backlogged && unapplied.size() < MAX_BACKLOG);
+
+        List<BlockInfo> fetch = new ArrayList<>(wanted.blocks);
+        fetch.removeAll(stock.files());
+        fetch.addAll(stock.owed());
+        Set<BlockInfo> onceServed = stock.remembered().served();
+        // Behind a gap, or before the chain has been heard, a file that looks like nobody's may have been served.
+        List<BlockInfo> discard = logGap || chain.version() == 0 || stock.applied() > chain.settledCount()
+                ? List.of()
+                : stock.files().stream()
+                        .filter(file -> !wanted.blocks.contains(file) && !onceServed.contains(file))
+                        .sorted(Comparator.comparing(BlockInfo::hash))
+                        .toList();
+        Set<BlockInfo> kept = new HashSet<>(stock.files());
+        discard.forEach(kept::remove);
+        boolean complete = stock.owed().isEmpty()
+                && unapplied.stream().allMatch(entry -> kept.contains(entry.block()))
+                && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()));
+        Holdings holdings = caughtUp ? holdings(chain, stock, kept, complete) : null;
+        List<Settled> applicable = unapplied.stream()
+                .filter(entry -> entry.sequence() < stock.remembered().settledCount())
+                .toList();
+        return new ImportPlan(unapplied, applicable, logGap, fetch, discard, holdings, size(kept));
+    }
+
+    private static List<Settled> contiguous(long from, List<Settled> known, List<Settled> recent) {
+        List<Settled> entries = new ArrayList<>();
+        Stream.concat(known.stream(), recent.stream())
+                .sorted(Comparator.comparingLong(Settled::sequence))
+                .forEachOrdered(entry -> {
+                    if (entry.sequence() == from + entries.size()) {
+                        entries.add(entry);
+                    }
+                });
+        return entries;
+    }
+
+    /** Keeps every settled file, and fetches a window of the missing ones. Returns whether no final one is missing. */
+    private static boolean selectSettled(List<Settled> unapplied, Selection wanted, Limits limits) {
+        int missing = 0;
+        boolean full = false;
+        for (Settled entry : unapplied) {
+            if (!wanted.keepIfStored(entry.block())) {
+                full |= missing >= limits.blocksAhead() || (wanted.bytes > 0 && !wanted.fits(entry.block()));
+                if (!full) {
+                    wanted.add(entry.block());
+                }
+                missing += entry.abandoned() ? 0 : 1;
+            }
+        }
+        return missing == 0;
+    }
+
+    private static void selectTree(Chain chain, Selection wanted, Limits limits, boolean mayFetch) {
+        List<Registered> headBranch = chain.headBranch();
+        // Whatever has been reported as held on the head's branch stays.
+        headBranch.forEach(entry -> wanted.keepIfStored(entry.block()));
+        List<Registered> served =
+                chain.blocks().stream().filter(Registered::served).toList();
+        served.forEach(entry -> wanted.keepIfStored(entry.block()));
+        if (mayFetch) {
+            chain.tipBranch().forEach(entry -> wanted.add(entry.block()));
+            long tipOrder = chain.tipOrder();
+            int ahead = 0;
+            for (Registered entry : headBranch) {
+                ahead += entry.order() > tipOrder ? 1 : 0;
+                if (ahead > limits.blocksAhead() || (ahead > 1 && !wanted.fits(entry.block()))) {
+                    break;
+                }
+                wanted.add(entry.block());
+            }
+            served.forEach(entry -> wanted.add(entry.block()));
+        }
+        // The ledger may return to an abandoned branch, so its blocks stay while there is room.
+        for (Registered entry : chain.blocks().reversed()) {
+            if (wanted.fits(entry.block())) {
+                wanted.keepIfStored(entry.block());
+            }
+        }
+    }
+
+    private static Holdings holdings(Chain chain, Stock stock, Set<BlockInfo> files, boolean complete) {
+        Set<Hash> held = new HashSet<>();
+        if (chain.root() != null) {
+            held.add(chain.root().hash());
+        }
+        long tipOrder = chain.tipOrder();
+        List<Long> orders = new ArrayList<>();
+        for (Registered entry : chain.blocks()) {
+            boolean findable = entry.served() || stock.remembered().find(entry.hash()) != null;
+            if (findable && held.contains(entry.block().parent()) && files.contains(entry.block())) {
+                held.add(entry.hash());
+                if (entry.order() >= tipOrder) {
+                    orders.add(entry.order());
+                }
+            }
+        }
+        long newest = 0;
+        for (Registered entry : chain.headBranch()) {
+            newest = held.contains(entry.hash()) ? entry.order() : newest;
+        }
+        return new Holdings(chain.lastFork(), newest, orders, complete, stock.applied());
+    }
+
+    private static long size(Collection<BlockInfo> blocks) {
+        return blocks.stream().mapToLong(BlockInfo::sizeBytes).sum();
+    }
+
+    /** The files that the store should end up with, in the order of their urgency. */
+    private static final class Selection {
+        final Set<BlockInfo> blocks = new LinkedHashSet<>();
+        final Set<BlockInfo> stored;
+        final long budget;
+        long bytes;
+
+        Selection(Set<BlockInfo> stored, long budget) {
+            this.stored = stored;
+            this.budget = budget;
+        }
+
+        void add(BlockInfo block) {
+            bytes += blocks.add(block) ? block.sizeBytes() : 0;
+        }
+
+        boolean keepIfStored(BlockInfo block) {
+            boolean present = stored.contains(block);
+            if (present) {
+                add(block);
+            }
+            return present;
+        }
+
+        boolean fits(BlockInfo block) {
+            return blocks.contains(block) || bytes + block.sizeBytes() <= budget;
+        }
+    }
+}

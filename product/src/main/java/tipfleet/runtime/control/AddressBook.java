@@ -1,0 +1,53 @@
+package tipfleet.runtime.control;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import tipfleet.protocol.chain.Endpoint;
+
+/** Where each coordinator is now: the settings, and the moves learnt since. Safe for any thread. */
+public final class AddressBook {
+    private final Seats seats;
+    private final Map<String, Move> moves = new TreeMap<>();
+
+    public AddressBook(Seats seats) {
+        this.seats = seats;
+    }
+
+    public Set<String> seats() {
+        return seats.endpoints().keySet();
+    }
+
+    public synchronized Endpoint endpoint(String seat) {
+        Move move = moves.get(seat);
+        return move != null
+                ? move.endpoint()
+                : Objects.requireNonNull(seats.endpoints().get(seat), seat);
+    }
+
+    /** True if the seat has been given to a node at some other address. */
+    public synchronized boolean movedFrom(String seat, Endpoint endpoint) {
+        Move move = moves.get(seat);
+        return move != null && !move.endpoint().equals(endpoint);
+    }
+
+    public synchronized List<Move> moves() {
+        return List.copyOf(moves.values());
+    }
+
+    /** Takes in the moves that are news, and returns whether any was. */
+    public synchronized boolean learn(Collection<Move> heard) {
+        boolean changed = false;
+        for (Move move : heard) {
+            Move known = moves.get(move.seat());
+            if (seats().contains(move.seat()) && (known == null || move.supersedes(known))) {
+                moves.put(move.seat(), move);
+                changed = true;
+            }
+        }
+        return changed;
+    }
+}

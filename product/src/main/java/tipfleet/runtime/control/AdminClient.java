@@ -1,0 +1,110 @@
+package tipfleet.runtime.control;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiException;
+
+/** Calls the admin API of whichever coordinator node can answer. Safe for any thread. */
+public final class AdminClient {
+    private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
+
+    private interface Call<T> {
+        T on(URI node) throws IOException, InterruptedException;
+    }
+
+    private final ApiClient api;
+    private final List<URI> nodes;
+    /** A paused node costs a whole timeout, so the one that answered last is asked first. */
+    private volatile int preferred;
+
+    /** Takes the URLs of the nodes. */
+    public AdminClient(ApiClient api, List<URI> nodes) {
+        this.api = api;
+        this.nodes = List.copyOf(nodes);
+    }
+
+    /** Returns the leader's view if any node can give it, and otherwise some node's own. */
+    public FleetView fleet() throws IOException, InterruptedException {
+        List<FleetView> leaderless = new ArrayList<>();
+        try {
+            return firstAnswer(node -> {
+                FleetView view = api.get(node.resolve("/v1/fleet"), FleetView.class, VIEW_TIMEOUT);
+                if (!view.source().equals(view.leader())) {
+                    leaderless.add(view);
+                    throw new IOException(node + " cannot reach a leader");
+                }
+                return view;
+            });
+        } catch (IOException e) {
+            return leaderless.stream().findFirst().orElseThrow(() -> e);
+        }
+    }
+
+    /** Returns once the change is in the coordinator's log. */
+    public void setDrained(String replica, boolean drained) throws IOException, InterruptedException {
+        Drain body = new Drain(replica, drained);
+        firstAnswer(node -> api.post(node.resolve("/v1/drain"), body, Drain.class, CHANGE_TIMEOUT));
+    }
+
+    /** Gives a seat to the node at a new address. The node that hears it tells the others. */
+    public Move replace(Replacement replacement) throws IOException, InterruptedException {
+        return firstAnswer(
+                node -> api.post(node.resolve("/v1/members/replace"), replacement, Move.class, CHANGE_TIMEOUT));
+    }
+
+    /** Tells every node that can be reached to recover without a seat's log, and returns how many that were. */
+    public int writeOff(String seat) throws IOException, InterruptedException {
+        List<String> failures = new ArrayList<>();
+        for (URI node : nodes) {
+            try {
+                api.post(node.resolve("/v1/members/write-off"), new WriteOff(seat), Map.class, VIEW_TIMEOUT);
+            } catch (IOException e) {
+                failures.add(e.getMessage());
+            }
+        }
+        if (failures.size() == nodes.size()) {
+            throw noAnswer(failures);
+        }
+        return nodes.size() - failures.size();
+    }
+
+    private <T> T firstAnswer(Call<T> call) throws IOException, InterruptedException {
+        List<String> failures = new ArrayList<>();
+        int first = preferred;
+        for (int tried = 0; tried < nodes.size(); tried++) {
+            int index = (first + tried) % nodes.size();
+            try {
+                T answer = call.on(nodes.get(index));
+                preferred = index;
+                return answer;
+            } catch (IOException e) {
+                failures.add(e.getMessage());
+            } catch (ApiException e) {
+                if (!e.retryable()) {
+                    throw e;
+                }
+                failures.add(nodes.get(index).getAuthority() + ": " + e.getMessage());
+            }
+        }
+        throw noAnswer(failures);
+    }
+
+    private static IOException noAnswer(List<String> failures) {
+        return new IOException("no coordinator could answer: " + String.join("; ", failures));
+    }
+
+    /** The body of {@code POST /v1/drain}. */
+    public record Drain(String replica, Boolean drained) {}
+
+    /** The body of {@code POST /v1/members/replace}. */
+    public record Replacement(String seat, String address) {}
+
+    /** The body of {@code POST /v1/members/write-off}. */
+    public record WriteOff(String seat) {}
+}

@@ -1,0 +1,115 @@
+package tipfleet.runtime.control;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tipfleet.protocol.ReplicaState;
+
+/** A {@link FleetView} for a terminal. */
+public final class FleetText {
+    private static final int MOST_LISTED = 20;
+
+    private FleetText() {}
+
+    /** Unless {@code all}, a large fleet's list has only the first replicas that are not simply serving. */
+    public static String status(FleetView view, boolean all) {
+        List<List<String>> summary = new ArrayList<>();
+        summary.add(List.of("tip", tip(view)));
+        summary.add(List.of(
+                "replicas",
+                Arrays.stream(ReplicaState.values())
+                        .map(state -> view.count(state) + " " + state)
+                        .collect(joining(", "))));
+        summary.add(List.of("leader", Objects.requireNonNullElse(view.leader(), "none")));
+        summary.add(List.of("feed", Objects.requireNonNullElse(view.feedUrl(), "unknown")));
+        view.alarms().forEach(alarm -> summary.add(List.of("ALARM", alarm.message())));
+        return Stream.of(table(summary), members(view), replicas(view, all))
+                .filter(part -> !part.isEmpty())
+                .collect(joining("\n\n"));
+    }
+
+    public static String members(FleetView view) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("COORDINATOR", "ROLE", "TERM", "LOG", "STATUS PAGE"));
+        for (FleetView.Member member : view.coordinators()) {
+            boolean heard = !member.role().equals(FleetView.Member.UNREACHABLE);
+            rows.add(List.of(
+                    member.id(),
+                    member.role(),
+                    heard ? Integer.toString(member.term()) : "",
+                    heard ? Long.toString(member.logIndex()) : "",
+                    member.url()));
+        }
+        return table(rows);
+    }
+
+    private static String tip(FleetView view) {
+        FleetView.TipView tip = view.tip();
+        String waiting = view.waitingFor() == null
+                ? ""
+                : "; the next awaits " + view.waitingFor().replace('_', ' ');
+        return tip == null
+                ? "none yet" + waiting
+                : String.format(
+                        Locale.ROOT, "%d %s, %.1f s old%s", tip.height(), tip.hash(), tip.ageMillis() / 1e3, waiting);
+    }
+
+    private static String replicas(FleetView view, boolean all) {
+        boolean everyone = all || view.replicas().size() <= MOST_LISTED;
+        List<List<String>> rows = new ArrayList<>();
+        view.replicas().stream()
+                .filter(replica -> everyone
+                        || replica.state() != ReplicaState.SERVING
+                        || !note(view, replica).isEmpty())
+                .sorted(Comparator.<FleetView.Replica>comparingInt(
+                                replica -> replica.id().length())
+                        .thenComparing(FleetView.Replica::id))
+                .limit(everyone ? Long.MAX_VALUE : MOST_LISTED)
+                .forEach(replica -> rows.add(List.of(
+                        replica.id(),
+                        replica.state().toString(),
+                        Objects.toString(replica.height(), ""),
+                        Objects.toString(replica.url(), ""),
+                        note(view, replica))));
+        int unlisted = view.replicas().size() - rows.size();
+        if (rows.isEmpty()) {
+            return "";
+        }
+        rows.addFirst(List.of("REPLICA", "STATE", "HEIGHT", "URL", ""));
+        return table(rows) + (unlisted > 0 ? "\nand " + unlisted + " more; --all lists them" : "");
+    }
+
+    private static String note(FleetView view, FleetView.Replica replica) {
+        return Stream.of(
+                        view.holdingBack().contains(replica.id()) ? "holds the tip back" : null,
+                        replica.drained() ? "drained" : null,
+                        replica.trouble())
+                .filter(Objects::nonNull)
+                .collect(joining("; "));
+    }
+
+    /** Cells come from other nodes, so control characters in them are kept from the terminal. */
+    private static String table(List<List<String>> rows) {
+        int[] widths = IntStream.range(0, rows.getFirst().size())
+                .map(column -> rows.stream()
+                        .mapToInt(row -> row.get(column).length())
+                        .max()
+                        .orElse(0))
+                .toArray();
+        return rows.stream()
+                .map(row -> IntStream.range(0, widths.length)
+                        .mapToObj(column -> row.get(column)
+                                + " ".repeat(widths[column] - row.get(column).length() + 2))
+                        .collect(joining())
+                        .replaceAll("\\p{Cc}", "?")
+                        .stripTrailing())
+                .collect(joining("\n"));
+    }
+}

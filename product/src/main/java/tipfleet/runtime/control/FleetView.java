@@ -1,0 +1,61 @@
+package tipfleet.runtime.control;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * The body of {@code GET /v1/fleet}.
+ *
+ * @param leader null while the node that answers knows of none
+ * @param source the node whose knowledge this is: the leader, unless it could not be reached
+ * @param blocks the tree of blocks that are not settled yet, oldest first
+ * @param waitingFor why the tip is not moving at this moment; null if it is the head, or the source does not lead
+ * @param holdingBack the serving replicas that lack the next block
+ * @param alarms what needs an operator, in words
+ */
+public record FleetView(
+        @Nullable String leader,
+        @Nullable TipView tip,
+        List<Replica> replicas,
+        String source,
+        List<Block> blocks,
+        @Nullable String waitingFor,
+        List<String> holdingBack,
+        List<Alarm> alarms,
+        List<Member> coordinators,
+        @Nullable String feedUrl) {
+
+    /** The tip, and how long the source has known it. */
+    public record TipView(long height, Hash hash, long epoch, long finalHeight, long ageMillis) {}
+
+    /**
+     * One replica. Only the leader knows the last three.
+     *
+     * @param drained an operator keeps it from serving
+     * @param height that of the newest block that it holds on the head's branch
+     * @param trouble its own word on what keeps it from importing
+     */
+    public record Replica(
+            String id,
+            ReplicaState state,
+            boolean drained,
+            @Nullable String url,
+            @Nullable Long height,
+            @Nullable String trouble) {}
+
+    /** A block, and whether it is or precedes the tip and the ledger's head. */
+    public record Block(long height, Hash hash, Hash parent, long sizeBytes, boolean onTipChain, boolean onHeadChain) {}
+
+    public record Alarm(String code, String message) {}
+
+    /** A coordinator node, whose role is leader, follower, recovering, blank or unreachable. */
+    public record Member(String id, String url, String role, int term, long logIndex) {
+        public static final String UNREACHABLE = "unreachable";
+    }
+
+    public long count(ReplicaState state) {
+        return replicas.stream().filter(replica -> replica.state() == state).count();
+    }
+}

@@ -1,0 +1,108 @@
+package tipfleet.runtime.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.runtime.os.Lifecycle;
+
+/** A link after its handshake: frames of a 4-byte length and CBOR. An empty frame says only "still here". */
+final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implements Link<O> {
+    private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
+    private static final long PING_MILLIS = 1000;
+    // TCP backs off for minutes during a partition. Dialling afresh makes the link work as soon as it heals.
+    private static final long SILENCE_MILLIS = 3500;
+
+    private final Channel channel;
+    private final Codec<I> in;
+    private final Codec<O> out;
+    private final LinkHandler<I, O> handler;
+
+    private FramedLink(Channel channel, Codec<I> in, Codec<O> out, LinkHandler<I, O> handler) {
+        this.channel = channel;
+        this.in = in;
+        this.out = out;
+        this.handler = handler;
+    }
+
+    static <I, O> void install(Channel channel, Codec<I> in, Codec<O> out, int maxBytes, LinkHandler<I, O> handler) {
+        FramedLink<I, O> link = new FramedLink<>(channel, in, out, handler);
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxBytes, 2 * maxBytes));
+        channel.pipeline()
+                .addLast(
+                        new FlushConsolidationHandler(256, true),
+                        new IdleStateHandler(SILENCE_MILLIS, PING_MILLIS, 0, TimeUnit.MILLISECONDS),
+                        new LengthFieldBasedFrameDecoder(maxBytes, 0, Integer.BYTES, 0, Integer.BYTES),
+                        link);
+        Lifecycle.orCrash(() -> handler.opened(link)).run();
+    }
+
+    @Override
+    public void send(O message) {
+        if (channel.isWritable()) {
+            write(out.encode(message));
+        } else {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        channel.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        if (frame.isReadable()) {
+            I message = in.decode(ByteBufUtil.getBytes(frame));
+            Lifecycle.orCrash(() -> handler.received(this, message)).run();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        Lifecycle.orCrash(() -> handler.closed(this)).run();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent idle) {
+            if (idle.state() == IdleState.WRITER_IDLE) {
+                write(new byte[0]);
+            } else {
+                context.close();
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("closing the link to {}: {}", this, cause.toString());
+        }
+        context.close();
+    }
+
+    @Override
+    public String toString() {
+        return String.valueOf(channel.remoteAddress());
+    }
+
+    private void write(byte[] body) {
+        channel.writeAndFlush(Unpooled.buffer(Integer.BYTES + body.length)
+                .writeInt(body.length)
+                .writeBytes(body));
+    }
+}

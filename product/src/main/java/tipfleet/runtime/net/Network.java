@@ -1,0 +1,160 @@
+package tipfleet.runtime.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.runtime.os.SetupException;
+
+/** A node's place on the network. Everything that it listens to or dials is authenticated here. It holds no sockets. */
+public final class Network {
+    // When a thousand replicas connect at once, their signatures must not delay the links that are already open.
+    private static final Executor TLS_HANDSHAKES = Executors.newSingleThreadExecutor(LowPriority.threads("tls", 3));
+
+    private final Credentials credentials;
+    private final InetAddress address;
+    private final String advertisedHost;
+
+    /**
+     * @param host the address to listen on
+     * @param advertisedHost the name or address by which other nodes reach this one
+     */
+    public Network(Credentials credentials, String host, String advertisedHost) {
+        this.credentials = credentials;
+        this.advertisedHost = advertisedHost;
+        try {
+            address = InetAddress.getByName(host);
+        } catch (UnknownHostException e) {
+            throw new SetupException("the host " + host + " does not resolve", e);
+        }
+        if (!address.isLoopbackAddress() && credentials.tls() == null) {
+            throw new SetupException("listening on " + host + ", beyond loopback, needs certificates: make them with"
+                    + " `tipfleet init --hosts`, and give this host's folder as --credentials");
+        }
+    }
+
+    public static Network loopback(Credentials credentials) {
+        String host = InetAddress.getLoopbackAddress().getHostAddress();
+        return new Network(credentials, host, host);
+    }
+
+    public Credentials credentials() {
+        return credentials;
+    }
+
+    public InetSocketAddress listenAddress(int port) {
+        return new InetSocketAddress(address, port);
+    }
+
+    /** How other nodes reach one of this node's ports. */
+    public Endpoint advertised(int port) {
+        return new Endpoint(advertisedHost, port);
+    }
+
+    /** A client of other nodes' HTTP APIs. */
+    public ApiClient apiClient() {
+        return new ApiClient(credentials, sourceAddress());
+    }
+
+    /** Offers services on one port, under mutual TLS if there are certificates. Port 0 picks a free one. */
+    public Listener listen(EventLoopGroup loops, int port, List<Service.Offer<?, ?>> offers) {
+        Map<String, Consumer<Channel>> services = new HashMap<>();
+        offers.forEach(offer -> services.put(offer.service().name(), accepting(offer)));
+        return bind(loops, port, channel -> {
+            addTls(channel, null);
+            channel.pipeline().addLast(Handshake.listening(credentials, services));
+        });
+    }
+
+    /** Keeps a link to a service until the result is closed. */
+    public <U, D> Dialer dial(EventLoopGroup loops, Endpoint to, Service<U, D> service, LinkHandler<D, U> handler) {
+        Consumer<Channel> setup = channel ->
+                FramedLink.install(channel, service.down(), service.up(), service.maxMessageBytes(), handler);
+        return keepConnected(loops, to, channel -> {
+            addTls(channel, to);
+            channel.pipeline().addLast(Handshake.dialling(credentials, service.name(), setup));
+        });
+    }
+
+    /**
+     * Listens without TLS, for public bytes that the receiver verifies by digest. Once the far end has proved the
+     * secret, {@code setup} adds its handlers to the channel, which is already active.
+     */
+    public Listener listenInTheClear(EventLoopGroup loops, int port, String service, Consumer<Channel> setup) {
+        Map<String, Consumer<Channel>> services = Map.of(service, setup);
+        return bind(loops, port, channel -> channel.pipeline().addLast(Handshake.listening(credentials, services)));
+    }
+
+    /** The other end of {@link #listenInTheClear}. {@code setup} runs for each new connection. */
+    public Dialer dialInTheClear(EventLoopGroup loops, Endpoint to, String service, Consumer<Channel> setup) {
+        return keepConnected(
+                loops, to, channel -> channel.pipeline().addLast(Handshake.dialling(credentials, service, setup)));
+    }
+
+    private static <U, D> Consumer<Channel> accepting(Service.Offer<U, D> offer) {
+        Service<U, D> service = offer.service();
+        return channel ->
+                FramedLink.install(channel, service.up(), service.down(), service.maxMessageBytes(), offer.handler());
+    }
+
+    private Listener bind(EventLoopGroup loops, int port, Consumer<Channel> accepted) {
+        ChannelGroup channels = new DefaultChannelGroup(loops.next(), true);
+        Channel listening = Transport.bind(loops, listenAddress(port), accepted.andThen(channels::add));
+        channels.add(listening);
+        return new Listener(advertised(((InetSocketAddress) listening.localAddress()).getPort()), channels);
+    }
+
+    private Dialer keepConnected(EventLoopGroup loops, Endpoint to, Consumer<Channel> created) {
+        EventLoop loop = loops.next();
+        Bootstrap bootstrap = Transport.client(loop, created);
+        InetAddress source = sourceAddress();
+        if (source != null) {
+            bootstrap.localAddress(source, 0);
+        }
+        Dialer dialer = new Dialer(bootstrap, loop, to);
+        dialer.dial();
+        return dialer;
+    }
+
+    /** A node with a loopback address of its own dials from it, so that a firewall can tell local nodes apart. */
+    private @Nullable InetAddress sourceAddress() {
+        return address.isLoopbackAddress() && !address.equals(InetAddress.getLoopbackAddress()) ? address : null;
+    }
+
+    /** @param server whom this end dialled, or null at the listening end */
+    private void addTls(Channel channel, @Nullable Endpoint server) {
+        SSLContext tls = credentials.tls();
+        if (tls == null) {
+            return;
+        }
+        SSLEngine engine = server == null ? tls.createSSLEngine() : tls.createSSLEngine(server.host(), server.port());
+        engine.setUseClientMode(server != null);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setProtocols(new String[] {"TLSv1.3"});
+        if (server == null) {
+            parameters.setNeedClientAuth(true);
+        } else {
+            parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        }
+        engine.setSSLParameters(parameters);
+        channel.pipeline().addLast(new SslHandler(engine, TLS_HANDSHAKES));
+    }
+}

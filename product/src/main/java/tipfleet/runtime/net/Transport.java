@@ -1,0 +1,103 @@
+package tipfleet.runtime.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
+import io.netty.util.concurrent.EventExecutorChooserFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.runtime.os.SetupException;
+
+/** The one place that names Netty's transport and socket options. */
+public final class Transport {
+    private static final int BACKLOG = 4096;
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    private Transport() {}
+
+    public static EventLoopGroup eventLoops(String name, int threads) {
+        return eventLoops(name, threads, DefaultEventExecutorChooserFactory.INSTANCE);
+    }
+
+    /** Loops that share out new channels as {@code chooser} says, and not in turn. */
+    public static EventLoopGroup eventLoops(String name, int threads, EventExecutorChooserFactory chooser) {
+        return eventLoops(Thread.ofPlatform().daemon().name(name + "-", 0).factory(), threads, chooser);
+    }
+
+    /** Loops that yield the core to other threads: see {@link LowPriority}. */
+    public static EventLoopGroup lowPriorityLoops(String name, int threads, int nice) {
+        return eventLoops(LowPriority.threads(name, nice), threads, DefaultEventExecutorChooserFactory.INSTANCE);
+    }
+
+    private static EventLoopGroup eventLoops(ThreadFactory factory, int threads, EventExecutorChooserFactory chooser) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, new ThreadPerTaskExecutor(factory), chooser, EpollIoHandler.newFactory());
+    }
+
+    /** Stops the loops without Netty's two-second quiet period. */
+    public static void stop(EventLoopGroup loops) {
+        loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+    }
+
+    /** Listens, and returns the listening channel. Must not be called on one of the loops. */
+    public static Channel bind(EventLoopGroup loops, InetSocketAddress address, Consumer<Channel> accepted) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                // Left alone, epoll accepts one connection for each turn, and a loop with thousands of links turns
+                // slowly.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(256))
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(initializer(accepted))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw cannotListen(address, bound.cause());
+        }
+        return bound.channel();
+    }
+
+    /** A client whose channels are set up by {@code created} before they connect. */
+    public static Bootstrap client(EventLoopGroup loops, Consumer<Channel> created) {
+        return new Bootstrap()
+                .group(loops)
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(initializer(created));
+    }
+
+    static SetupException cannotListen(InetSocketAddress address, Throwable cause) {
+        return new SetupException(
+                "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + cause.getMessage(),
+                cause);
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setup) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setup.accept(channel);
+            }
+        };
+    }
+}

@@ -1,0 +1,56 @@
+package tipfleet.runtime.os;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How a node's process lives and ends. */
+public final class Lifecycle {
+    private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+    private static final int EXIT_BUG = 70;
+
+    private Lifecycle() {}
+
+    /** Starts a node and waits. SIGTERM or SIGINT closes it; a thread that dies of an exception ends the process. */
+    public static void run(Callable<? extends AutoCloseable> start) throws Exception {
+        Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
+        DescriptorTable.grow();
+        closeOnSignal(start.call());
+        new CountDownLatch(1).await();
+    }
+
+    /** On SIGTERM or SIGINT, closes {@code running} and exits. Returns the means to call that off. */
+    public static AutoCloseable closeOnSignal(AutoCloseable running) {
+        Thread hook = new Thread(() -> stop(running), "stop");
+        Runtime.getRuntime().addShutdownHook(hook);
+        return () -> Runtime.getRuntime().removeShutdownHook(hook);
+    }
+
+    /** Ends the process at once. After a broken invariant, recovering from disk is safer than carrying on. */
+    public static void crash(Throwable cause) {
+        LOG.error("stopping after an unexpected failure", cause);
+        Runtime.getRuntime().halt(EXIT_BUG);
+    }
+
+    /** Wraps a task for an executor that would otherwise log or swallow its failure and go on. */
+    public static Runnable orCrash(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                crash(e);
+            }
+        };
+    }
+
+    private static void stop(AutoCloseable node) {
+        try {
+            node.close();
+        } catch (Exception e) {
+            crash(e);
+        }
+        // A stop that was asked for and went well is a success, not the JVM's 143.
+        Runtime.getRuntime().halt(0);
+    }
+}

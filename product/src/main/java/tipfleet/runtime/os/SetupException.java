@@ -1,0 +1,26 @@
+package tipfleet.runtime.os;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Something that the operator must put right. The command prints the message alone and exits with status 2. */
+public final class SetupException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public SetupException(String message) {
+        super(message);
+    }
+
+    public SetupException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+
+    /** Builds settings from options; what their constructor rejects is the user's to put right. */
+    public static <T> T validated(Supplier<T> settings) {
+        try {
+            return settings.get();
+        } catch (IllegalArgumentException e) {
+            throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

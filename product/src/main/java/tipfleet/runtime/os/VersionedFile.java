@@ -1,0 +1,35 @@
+package tipfleet.runtime.os;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A small file that is replaced whole: a frame that names its format, and a frame of content. */
+public record VersionedFile(Path path, String format) {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionedFile.class);
+
+    /** Empty if the file is missing, damaged or of another format. */
+    public Optional<byte[]> read() throws IOException {
+        if (Files.notExists(path)) {
+            return Optional.empty();
+        }
+        List<byte[]> frames = Frames.scan(Files.readAllBytes(path)).payloads();
+        if (frames.size() != 2 || !Arrays.equals(frames.getFirst(), format.getBytes(UTF_8))) {
+            LOG.warn("{} is damaged or of another format; it will be replaced", path);
+            return Optional.empty();
+        }
+        return Optional.of(frames.getLast());
+    }
+
+    /** Durable once it returns. */
+    public void write(byte[] content) throws IOException {
+        DurableFiles.write(path, Frames.frame(format.getBytes(UTF_8), content));
+    }
+}

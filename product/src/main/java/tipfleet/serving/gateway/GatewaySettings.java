@@ -1,0 +1,53 @@
+package tipfleet.serving.gateway;
+
+import java.time.Duration;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.SetupException;
+import tipfleet.serving.query.QueryLimits;
+
+/**
+ * How a gateway listens.
+ *
+ * @param port 0 for any that is free
+ * @param drainTime how long it goes on answering, unready, when it is stopped
+ */
+public record GatewaySettings(String host, int port, int threads, int connections, Duration drainTime) {
+    public static final int DEFAULT_CONNECTIONS = 20_000;
+
+    private static final int MAX_PORT = 65_535;
+    private static final int MAX_THREADS = 1024;
+    private static final int MAX_CONNECTIONS = 1_000_000;
+    private static final long BUFFERED_BYTES = 256L << 20;
+
+    public GatewaySettings {
+        require("--port", port, 0, MAX_PORT);
+        require("--threads", threads, 1, MAX_THREADS);
+        require("--max-connections", connections, 1, MAX_CONNECTIONS);
+    }
+
+    /** For a fleet on this machine, which needs the cores more. */
+    public static GatewaySettings onLoopback(int port) {
+        return new GatewaySettings("127.0.0.1", port, 1, DEFAULT_CONNECTIONS, Duration.ZERO);
+    }
+
+    Endpoint endpoint() {
+        return new Endpoint(host, port);
+    }
+
+    QueryLimits limits() {
+        QueryLimits replicas = QueryLimits.DEFAULT;
+        return new QueryLimits(
+                connections,
+                replicas.bodyBytes(),
+                BUFFERED_BYTES,
+                replicas.idleTimeout(),
+                replicas.stallTimeout(),
+                replicas.queueDelay());
+    }
+
+    private static void require(String option, int value, int least, int most) {
+        if (value < least || value > most) {
+            throw new SetupException(option + " must be from " + least + " to " + most);
+        }
+    }
+}

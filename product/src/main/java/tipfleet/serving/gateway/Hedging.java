@@ -1,0 +1,46 @@
+package tipfleet.serving.gateway;
+
+/**
+ * When an attempt is late, and whether the fleet can afford a second. Pure.
+ *
+ * <p>Late is a multiple of the median. A high percentile will not do, since it lies inside the stalls as soon as they
+ * are common. Under overload the median rises with the queues, and the budget caps what is left.
+ */
+final class Hedging {
+    static final long SHORTEST_DELAY_MICROS = 2_000;
+    static final int MEDIANS_UNTIL_LATE = 2;
+
+    /** Hedges add at most one attempt to this many requests. */
+    static final int REQUESTS_FOR_A_HEDGE = 5;
+
+    /** Stalls come in bursts, since every replica receives a block at the same time. */
+    static final int MAX_SAVED_HEDGES = 2_000;
+
+    /** The estimate moves by this share for each answer, so it doubles in some 350. */
+    private static final double STEP = 1 / 512.0;
+
+    private double medianMicros = SHORTEST_DELAY_MICROS;
+    private int credit = 10 * REQUESTS_FOR_A_HEDGE;
+
+    /** Call it for each request, and also as time passes, so that a lone request is not left without a hedge. */
+    void earn() {
+        credit = Math.min(credit + 1, MAX_SAVED_HEDGES * REQUESTS_FOR_A_HEDGE);
+    }
+
+    void answered(long tookMicros) {
+        medianMicros = Math.max(1, medianMicros * (tookMicros > medianMicros ? 1 + STEP : 1 - STEP));
+    }
+
+    long delayMicros() {
+        return Math.max(SHORTEST_DELAY_MICROS, (long) (MEDIANS_UNTIL_LATE * medianMicros));
+    }
+
+    /** If so, the hedge is paid for. */
+    boolean tryHedge() {
+        if (credit < REQUESTS_FOR_A_HEDGE) {
+            return false;
+        }
+        credit -= REQUESTS_FOR_A_HEDGE;
+        return true;
+    }
+}

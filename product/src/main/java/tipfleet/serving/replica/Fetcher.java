@@ -1,0 +1,164 @@
+package tipfleet.serving.replica;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.storage.relay.Relay;
+import tipfleet.storage.store.BlockStore;
+
+/** The blocks on their way from the relay into the store. The importer's thread owns it. */
+final class Fetcher {
+    private static final int OLD_BLOCKS_AT_ONCE = 8;
+
+    /** Old blocks that no peer supplies stay asked for. Only this many do, so they cannot crowd out more urgent ones. */
+    static final int MOST_OLD_BLOCKS = 64;
+
+    /** An old block that no peer supplies gives its turn to the next after this long. */
+    static final Duration TURN = Duration.ofSeconds(3);
+
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+    /** @param drop ends it and frees its file, also while it waits behind a stuck disk, but not once the store has it */
+    private record Download(BlockInfo block, boolean live, long startNanos, Runnable drop) {}
+
+    private final BlockStore store;
+    private final Relay relay;
+    private final Stalls stalls;
+    private final Executor importer;
+    private final LongSupplier clock;
+    private final ExecutorService adders =
+            Executors.newFixedThreadPool(2, LowPriority.threads("add", Priorities.IMPORT_NICE));
+    private final Map<Hash, Download> running = new HashMap<>();
+    private long pausedUntilNanos;
+    private @Nullable String trouble;
+
+    /** @param importer runs a task on the owning thread, and then makes a new plan */
+    Fetcher(BlockStore store, Relay relay, Stalls stalls, Executor importer, LongSupplier clock) {
+        this.store = store;
+        this.relay = relay;
+        this.stalls = stalls;
+        this.importer = importer;
+        this.clock = clock;
+        pausedUntilNanos = clock.getAsLong();
+    }
+
+    /** Makes the running downloads match the wanted blocks, which are in order of urgency. */
+    void want(List<BlockInfo> wanted, Predicate<BlockInfo> live) {
+        Set<BlockInfo> chosen = new LinkedHashSet<>();
+        int old = 0;
+        for (BlockInfo block : wanted) {
+            if (live.test(block) || ++old <= MOST_OLD_BLOCKS) {
+                chosen.add(block);
+            }
+        }
+        List.copyOf(running.values()).stream()
+                .filter(download -> !chosen.contains(download.block()))
+                .forEach(download -> download.drop().run());
+        for (BlockInfo block : chosen) {
+            boolean isLive = live.test(block);
+            if (clock.getAsLong() - pausedUntilNanos >= 0
+                    && !running.containsKey(block.hash())
+                    && (isLive || hasRoomForOld())) {
+                start(block, isLive);
+            }
+        }
+    }
+
+    /** Whether peers have been asked for this block for a while, in vain. */
+    boolean overdue(BlockInfo block) {
+        Download download = running.get(block.hash());
+        return download != null && isOverdue(download);
+    }
+
+    /** Why the last download failed, until one succeeds. */
+    @Nullable
+    String trouble() {
+        return trouble;
+    }
+
+    /** Interrupts the adds under way. The store may be closed once the result has terminated. */
+    ExecutorService stop() {
+        adders.shutdownNow();
+        return adders;
+    }
+
+    private boolean isOverdue(Download download) {
+        return clock.getAsLong() - download.startNanos() > TURN.toNanos();
+    }
+
+    private boolean hasRoomForOld() {
+        long inTurn = running.values().stream()
+                .filter(download -> !download.live() && !isOverdue(download))
+                .count();
+        return inTurn < OLD_BLOCKS_AT_ONCE;
+    }
+
+    private void start(BlockInfo block, boolean live) {
+        Path staging;
+        try {
+            staging = store.stagingPath(block);
+        } catch (IOException e) {
+            failed(block, e);
+            return;
+        }
+        CompletableFuture<Void> fetch = live ? relay.fetch(block, staging) : relay.fetchOld(block, staging);
+        AtomicBoolean claimed = new AtomicBoolean();
+        CompletableFuture<Void> added = fetch.thenRunAsync(() -> add(block, staging, claimed), adders);
+        added.whenCompleteAsync((_, failure) -> finished(block, staging, failure), importer);
+        running.put(block.hash(), new Download(block, live, clock.getAsLong(), () -> {
+            if (!claimed.getAndSet(true)) {
+                added.complete(null);
+                fetch.cancel(false);
+            }
+        }));
+    }
+
+    private void add(BlockInfo block, Path staging, AtomicBoolean claimed) {
+        try {
+            stalls.await();
+            if (!claimed.getAndSet(true)) {
+                store.add(block, staging);
+            }
+        } catch (IOException | InterruptedException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    private void finished(BlockInfo block, Path staging, @Nullable Throwable failure) {
+        running.remove(block.hash());
+        if (failure == null && store.has(block.hash())) {
+            trouble = null;
+        } else if (failure != null && !(failure.getCause() instanceof CancellationException)) {
+            failed(block, failure.getCause() == null ? failure : failure.getCause());
+        }
+        try {
+            Files.deleteIfExists(staging);
+        } catch (IOException e) {
+            failed(block, e);
+        }
+    }
+
+    private void failed(BlockInfo block, Throwable cause) {
+        trouble = "cannot store block " + block + ": " + cause.getMessage();
+        pausedUntilNanos = clock.getAsLong() + PAUSE_AFTER_FAILURE.toNanos();
+    }
+}

@@ -1,0 +1,260 @@
+package tipfleet.serving.replica;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.protocol.replica.Stock;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.storage.relay.Relay;
+import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.Inventory;
+
+/** Keeps the store in step with the chain. After any events, its one thread makes an {@link ImportPlan} and acts on it. */
+final class Importer implements AutoCloseable {
+    /** Timeouts and retries have no timers of their own; they are noticed by the next plan. */
+    private static final long REPLAN_MILLIS = 500;
+
+    private static final String OTHER_FINAL_CHAIN = "its final blocks are of a history that the coordinator has lost;"
+            + " keep its data folder for `tipfleet export`, and start it on an empty one";
+
+    /**
+     * Where importing stands after a plan.
+     *
+     * @param holdings null while the store cannot be vouched for
+     * @param applied the entries of the settled log that the store has applied
+     * @param damagedBlocks stored blocks whose files must be fetched again
+     */
+    record Progress(
+            Chain chain,
+            @Nullable Holdings holdings,
+            long applied,
+            long retainedBytes,
+            int damagedBlocks,
+            @Nullable String trouble) {
+        static final Progress NONE = new Progress(Chain.EMPTY, null, 0, 0, 0, null);
+
+        /** Whether blocks of the final chain are still to be copied from peers. */
+        boolean catchingUp() {
+            return holdings == null && applied < chain.settledCount();
+        }
+
+        /** What keeps this replica from holding more, for the operator; null when all is well. */
+        @Nullable
+        String status() {
+            return trouble == null && catchingUp() ? catchUpStatus() : trouble;
+        }
+
+        String catchUpStatus() {
+            long total = chain.settledCount();
+            return "catching up: %d of %d settled blocks (%d%%)".formatted(applied, total, 100 * applied / total);
+        }
+    }
+
+    private final BlockStore store;
+    private final ChainFile chainFile;
+    private final ImportPlan.Limits limits;
+    private final Consumer<Progress> onProgress;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, LowPriority.threads("import", 0), new ThreadPoolExecutor.DiscardPolicy());
+    private final Fetcher fetcher;
+    private final PeerLog peerLog;
+    private final Merger merger;
+
+    private volatile Chain chain = Chain.EMPTY;
+    private List<Settled> unapplied = List.of();
+    private boolean planQueued;
+
+    Importer(
+            BlockStore store,
+            ChainFile chainFile,
+            Relay relay,
+            Network network,
+            Stalls stalls,
+            ImportPlan.Limits limits,
+            Consumer<Progress> onProgress) {
+        this.store = store;
+        this.chainFile = chainFile;
+        this.limits = limits;
+        this.onProgress = onProgress;
+        fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
+        peerLog = new PeerLog(
+                network,
+                this::thenPlan,
+                page -> unapplied =
+                        Stream.concat(unapplied.stream(), page.stream()).toList());
+        merger = new Merger(store, () -> thenPlan(() -> {}));
+    }
+
+    void start() {
+        // In this order: a thread that the merger's first news started would inherit its low priority for good.
+        thread.scheduleWithFixedDelay(Lifecycle.orCrash(this::plan), 0, REPLAN_MILLIS, TimeUnit.MILLISECONDS);
+        merger.start();
+    }
+
+    void chainChanged(Chain newest) {
+        chain = newest;
+        thenPlan(() -> {});
+    }
+
+    void chainStored() {
+        thenPlan(() -> {});
+    }
+
+    void sourcesChanged(Sources sources) {
+        thenPlan(() -> peerLog.peers(sources.serving().isEmpty() ? sources.relays() : sources.serving()));
+    }
+
+    void storeDamaged() {
+        thenPlan(merger::wake);
+    }
+
+    /** Returns when no thread of the importer uses the store any more. */
+    @Override
+    public void close() {
+        thread.close();
+        merger.close();
+        fetcher.stop().close();
+    }
+
+    /** Events that queue up share one plan: a scrub can find a thousand damaged files a second, and a plan lists all. */
+    private void thenPlan(Runnable event) {
+        thread.execute(Lifecycle.orCrash(() -> {
+            event.run();
+            if (!planQueued) {
+                planQueued = true;
+                thread.execute(Lifecycle.orCrash(this::plan));
+            }
+        }));
+    }
+
+    private void plan() {
+        planQueued = false;
+        Chain planned = chain;
+        Inventory inventory = store.inventory();
+        Stock stock = new Stock(
+                inventory.settledCount(),
+                unapplied,
+                Set.copyOf(inventory.unsettled()),
+                inventory.damaged(),
+                chainFile.stored());
+        ImportPlan plan = ImportPlan.of(planned, stock, limits);
+        if (hasOtherFinalChain(inventory, plan, planned)) {
+            merger.offer(List.of());
+            onProgress.accept(new Progress(planned, null, stock.applied(), plan.retainedBytes(), 0, OTHER_FINAL_CHAIN));
+            return;
+        }
+        unapplied = plan.unapplied();
+        if (stock.applied() == 0) {
+            nameOrigin(planned);
+        }
+
+        // Before the coordinator has spoken, the empty chain says nothing about which files are needed.
+        String discardTrouble =
+                planned.root() == null || inventory.recovering() ? null : discard(unwanted(plan, planned, inventory));
+        fetcher.want(
+                inventory.recovering() ? inventory.damaged() : plan.fetch(),
+                block -> planned.find(block.hash()) != null);
+        merger.offer(ready(plan.applicable(), stock.files()));
+        boolean readsLog = plan.logGap() && !inventory.recovering() && unapplied.size() < PeerApi.PAGE_ENTRIES;
+        if (readsLog) {
+            peerLog.read(stock.applied() + unapplied.size());
+        }
+
+        String trouble = Stream.of(
+                        discardTrouble,
+                        chainFile.trouble(),
+                        fetcher.trouble(),
+                        merger.trouble(),
+                        readsLog ? peerLog.trouble() : null)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        onProgress.accept(new Progress(
+                planned,
+                inventory.recovering() ? null : plan.holdings(),
+                stock.applied(),
+                plan.retainedBytes(),
+                stock.owed().size(),
+                trouble));
+    }
+
+    /** That takes a coordinator that lost tips and went another way without this replica. A merge cannot be undone. */
+    private static boolean hasOtherFinalChain(Inventory inventory, ImportPlan plan, Chain chain) {
+        BlockInfo lastFinal = inventory.lastFinal();
+        Chain.Root root = chain.root();
+        if (lastFinal == null || root == null || inventory.settledCount() > chain.settledCount()) {
+            return false;
+        }
+        Hash expected = plan.unapplied().stream()
+                .filter(entry -> !entry.abandoned())
+                .map(entry -> entry.block().parent())
+                .findFirst()
+                .orElse(plan.logGap() ? lastFinal.hash() : root.hash());
+        return !expected.equals(lastFinal.hash());
+    }
+
+    /** The first block's parent is the chain's root until something settles, and then the first entry's parent. */
+    private void nameOrigin(Chain planned) {
+        if (!unapplied.isEmpty()) {
+            store.begin(unapplied.getFirst().block().parent());
+        } else if (planned.settledCount() == 0 && planned.root() != null) {
+            store.begin(planned.root().hash());
+        }
+    }
+
+    /** An abandoned block that no peer supplies is passed over, and stays owed: it must not stop the final chain. */
+    private List<Settled> ready(List<Settled> applicable, Set<BlockInfo> files) {
+        List<Settled> entries = new ArrayList<>();
+        for (Settled entry : applicable) {
+            if (!files.contains(entry.block()) && !(entry.abandoned() && fetcher.overdue(entry.block()))) {
+                break;
+            }
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    /** A damaged file is in no stock. If it would not be kept once mended, nobody may ever supply it. */
+    private List<BlockInfo> unwanted(ImportPlan plan, Chain planned, Inventory inventory) {
+        if (inventory.damagedUnsettled().isEmpty()) {
+            return plan.discard();
+        }
+        Stock mended = new Stock(
+                inventory.settledCount(),
+                unapplied,
+                Set.copyOf(inventory.damagedUnsettled()),
+                List.of(),
+                chainFile.stored());
+        return Stream.concat(plan.discard().stream(), ImportPlan.of(planned, mended, limits).discard().stream())
+                .toList();
+    }
+
+    /** Returns what went wrong, if anything. */
+    private @Nullable String discard(List<BlockInfo> blocks) {
+        try {
+            for (BlockInfo block : blocks) {
+                store.discard(block.hash());
+            }
+            return null;
+        } catch (IOException e) {
+            return "cannot delete a block: " + e.getMessage();
+        }
+    }
+}

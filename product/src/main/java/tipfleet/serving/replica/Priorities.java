@@ -1,0 +1,35 @@
+package tipfleet.serving.replica;
+
+import java.io.IOException;
+import tipfleet.runtime.os.LowPriority;
+
+/**
+ * How a replica's threads share one core. Queries and renewals run at nice 0, whose weight is 1024.
+ *
+ * <p>A block is a burst of work. At equal priority it takes half the core, and queries that need more than the other half
+ * queue up for as long as it lasts. At these weights, with compactions running too, queries keep two thirds of the core.
+ * When they saturate it, each kind of background work still gets the tenth or so that full-size blocks need.
+ */
+public final class Priorities {
+    /** Weight 215. */
+    static final int IMPORT_NICE = 7;
+
+    /** Weight 137, the same as the store's compactions. */
+    static final int MERGE_NICE = 9;
+
+    /** Weight 110. */
+    static final int WARM_UP_NICE = 10;
+
+    /** Weight 110. */
+    private static final int COMPILER_NICE = 10;
+
+    private Priorities() {}
+
+    /**
+     * Makes the optimising compiler yield to queries. It needs the core for ten seconds or more, and code runs tolerably
+     * without it. The quick compiler keeps its priority, because code that waits for that one is interpreted.
+     */
+    public static void lowerCompiler() throws IOException {
+        LowPriority.lowerJvmThreads("C2 Compiler", COMPILER_NICE);
+    }
+}

@@ -1,0 +1,159 @@
+package tipfleet.serving.replica;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.replica.Confirmation;
+import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Folders;
+import tipfleet.runtime.os.Resources;
+import tipfleet.serving.query.QueryLimits;
+import tipfleet.serving.query.QueryServer;
+import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.storage.store.BlockStore;
+
+/** A real store, gate and query server over the {@link PracticeLedger}, with clients. Its threads inherit the caller's priority. */
+final class Rehearsal implements WarmUp.Practice {
+    /** Its answers are made up, so it listens on a loopback address that no client of a replica would be given. */
+    private static final String HOST = "127.119.97.114";
+
+    /** Its threads can wait long for a busy core, which is no reason to refuse or drop its clients. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private static final QueryLimits LIMITS = new QueryLimits(100, 1024, 1 << 20, PATIENCE, PATIENCE, PATIENCE);
+
+    private static final String FOLDER_PREFIX = "tipfleet-warm-up";
+    private static final int CLIENTS = 8;
+    private static final int QUERIES = 2000;
+    private static final int ROUNDS_PER_TIP = 50;
+    private static final int ROUNDS_PER_NEW_CLIENT = 8;
+
+    private final Resources parts;
+    private final Path folder;
+    private final BlockInfo newest;
+    private final Gate gate;
+    private final EventLoopGroup loop;
+    private final InetSocketAddress address;
+    private final List<String> queries;
+    private final List<PracticeClient> clients = new ArrayList<>();
+    private final AtomicLong epoch = new AtomicLong();
+    private int rounds;
+    private int asked;
+
+    private Rehearsal(Path parent, Resources parts) throws IOException {
+        this.parts = parts;
+        folder = Files.createTempDirectory(parent, FOLDER_PREFIX);
+        parts.add(() -> Folders.delete(folder));
+        deleteLeftovers(parent, Files.getOwner(folder));
+        PracticeLedger ledger = new PracticeLedger();
+        BlockStore store = parts.add(BlockStore.open(folder, PracticeLedger.STORE, () -> {}));
+        newest = ledger.fill(store);
+        queries = ledger.queries(QUERIES);
+        gate = new Gate(store, this::confirm);
+        loop = Transport.eventLoops("warm-up", 1);
+        parts.add(() -> Transport.stop(loop));
+        QueryServer server = parts.add(
+                QueryServer.start(new Endpoint(HOST, 0), LIMITS, gate, new JsonRpc(), new PrometheusRegistry(), loop));
+        address = new InetSocketAddress(HOST, server.port());
+        while (clients.size() < CLIENTS) {
+            clients.add(parts.add(new PracticeClient(address)));
+        }
+    }
+
+    /** Makes its store in a new folder under {@code parent}. */
+    static Rehearsal open(Path parent) throws IOException {
+        Resources parts = new Resources();
+        try {
+            return new Rehearsal(parent, parts);
+        } catch (IOException | RuntimeException e) {
+            parts.close();
+            throw e;
+        }
+    }
+
+    /** Has each client ask once. It throws unless every query is answered. */
+    @Override
+    public void round() throws IOException {
+        if (rounds % ROUNDS_PER_TIP == 0) {
+            ReadPermit unusable = unusablePermit();
+            loop.execute(() -> gate.permitChanged(unusable));
+            clients.getFirst().send(rounds == 0 ? "/metrics" : "/health/live");
+            clients.getFirst().receive();
+        }
+        if (rounds % ROUNDS_PER_NEW_CLIENT == 0) {
+            clients.getLast().reconnect();
+        }
+        for (PracticeClient client : clients) {
+            String nextPage = client.takeNextPage();
+            client.send(nextPage != null ? nextPage : queries.get(asked++ % queries.size()));
+        }
+        for (PracticeClient client : clients) {
+            client.receive();
+        }
+        if (++rounds == ROUNDS_PER_TIP) {
+            // Every file is open by now and needs no name, so a process that is killed later leaves nothing behind.
+            Folders.delete(folder);
+        }
+    }
+
+    @Override
+    public void close() {
+        parts.close();
+    }
+
+    /** A process that is killed in its first seconds leaves its folder. Younger ones may be in use. */
+    private static void deleteLeftovers(Path parent, UserPrincipal user) throws IOException {
+        Instant longAgo = Instant.now().minus(PATIENCE);
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, FOLDER_PREFIX + "*")) {
+            for (Path other : folders) {
+                try {
+                    PosixFileAttributes about = Files.readAttributes(other, PosixFileAttributes.class, NOFOLLOW_LINKS);
+                    if (about.owner().equals(user)
+                            && about.lastModifiedTime().toInstant().isBefore(longAgo)) {
+                        Folders.delete(other);
+                    }
+                } catch (IOException | UncheckedIOException e) {
+                    // Another replica on this host is deleting it.
+                }
+            }
+        }
+    }
+
+    /** Begins a handover in each of the ways that a query can meet one. */
+    private @Nullable ReadPermit unusablePermit() {
+        int handover = rounds / ROUNDS_PER_TIP;
+        long moment = handover % 3 == 1 ? Long.MIN_VALUE : Long.MAX_VALUE;
+        return handover % 3 == 0 ? null : new ReadPermit(newTip(), moment, moment);
+    }
+
+    private Tip newTip() {
+        return new Tip(epoch.incrementAndGet(), newest, PracticeLedger.FINAL_HEIGHT);
+    }
+
+    /** Ends a handover. It runs on the server's loop, which stands in for the control loop. */
+    private void confirm(Consumer<Confirmation> waiting) {
+        Tip tip = newTip();
+        gate.permitChanged(new ReadPermit(tip, Long.MIN_VALUE, Long.MAX_VALUE));
+        waiting.accept(new Confirmation.Confirmed(tip));
+    }
+}

@@ -1,0 +1,181 @@
+package tipfleet.serving.replica;
+
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.control.CoordinatorLinks;
+import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.os.DataDirectory;
+import tipfleet.runtime.os.Metrics;
+import tipfleet.runtime.os.Resources;
+import tipfleet.serving.query.QueryLimits;
+import tipfleet.serving.query.QueryServer;
+import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.storage.relay.BlockFiles;
+import tipfleet.storage.relay.Relay;
+import tipfleet.storage.store.BlockStore;
+
+/** One replica: opens its parts, joins them up, and closes them in an order that fails no request. */
+public final class Replica implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(1);
+
+    private final Resources parts;
+    private final ReplicaSettings settings;
+    private final BlockStore store;
+    private final ChainFile chainFile;
+    private final Relay relay;
+    private final Importer importer;
+    private final SessionHost session;
+    private final QueryServer queries;
+    private final ProgressReport report;
+    private final WarmUp warmUp;
+    private boolean joined;
+
+    private Replica(ReplicaSettings settings, Network network, ReplicaLoops loops, WarmUp warmUp, Resources parts)
+            throws IOException {
+        this.settings = settings;
+        this.parts = parts;
+        PrometheusRegistry metrics = new PrometheusRegistry();
+        DataDirectory data = parts.add(
+                DataDirectory.open(settings.data(), network.credentials().cluster(), "replica"));
+        Metrics.diskFree(metrics, data);
+        CompletableFuture<Importer> importing = new CompletableFuture<>();
+        store = parts.add(
+                BlockStore.open(data.path(), settings.store(), () -> importing.thenAccept(Importer::storeDamaged)));
+        reportCache(metrics);
+        chainFile = parts.add(new ChainFile(data.resolve("chain"), store, () -> importing.thenRun(this::chainStored)));
+        report = new ProgressReport(settings.id(), metrics);
+        this.warmUp = warmUp;
+
+        Stalls stalls = new Stalls(settings.drills());
+        ApiServer peerApi = parts.add(ApiServer.bindInternal(network, Ports.internal(settings.port())));
+        PeerApi.addStoreRoutes(peerApi, store, report::hasAllHistory);
+        if (settings.drills() != null) {
+            PeerApi.addDrillRoutes(peerApi, stalls);
+        }
+        relay = parts.add(Relay.start(
+                network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
+        importer = parts.add(
+                new Importer(store, chainFile, relay, network, stalls, settings.retention(), this::progressed));
+
+        EventLoop control = loops.control().next();
+        Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());
+        session = new SessionHost(
+                self, settings.readMode(), chainFile.recall(settings.forgetEpoch()), control, store, new Wiring());
+        queries = QueryServer.start(
+                new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
+                QueryLimits.DEFAULT,
+                session.gate(),
+                new JsonRpc(),
+                metrics,
+                loops.queries());
+
+        peerApi.start();
+        if (warmUp.isWorthWaitingFor()) {
+            PeerApi.rehearse(network, peerApi.endpoint());
+        }
+        importer.start();
+        importing.complete(importer);
+        parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
+    }
+
+    /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
+    public static Replica start(ReplicaSettings settings, Network network, ReplicaLoops loops, WarmUp warmUp)
+            throws IOException {
+        Resources parts = new Resources();
+        try {
+            return new Replica(settings, network, loops, warmUp, parts);
+        } catch (IOException | RuntimeException e) {
+            parts.close();
+            throw e;
+        }
+    }
+
+    /** Turns unready, finishes its requests, returns its lease, and only then stops importing. */
+    @Override
+    public void close() {
+        try (parts) {
+            queries.drain();
+            Thread.sleep(session.gate().ready() ? settings.drainTime() : Duration.ZERO);
+            queries.close();
+            session.leave(LEAVE_PATIENCE);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void reportCache(PrometheusRegistry metrics) {
+        Metrics.gauge(
+                metrics, "tipfleet_replica_cache_bytes", "Native memory in RocksDB's block cache.", store::cachedBytes);
+        Metrics.gauge(
+                metrics,
+                "tipfleet_replica_cache_capacity_bytes",
+                "The size at which that cache stops growing.",
+                settings.store()::cacheBytes);
+    }
+
+    private void chainStored() {
+        importer.chainStored();
+        session.chainStored(chainFile.stored());
+    }
+
+    private void progressed(Importer.Progress progress) {
+        // A fleet with no tip has nobody to take this replica's requests meanwhile, so it is joined at once.
+        Chain chain = progress.chain();
+        joined |= !warmUp.isWorthWaitingFor() || (chain.version() > 0 && chain.tip() == null);
+        session.report(joined || chain.version() == 0 ? progress.holdings() : null, report.update(progress));
+    }
+
+    private final class Wiring implements SessionHost.Listener {
+        @Override
+        public void chainChanged(Chain chain) {
+            importer.chainChanged(chain);
+        }
+
+        @Override
+        public void sourcesChanged(Sources sources) {
+            relay.sources(sources);
+            importer.sourcesChanged(sources);
+        }
+
+        @Override
+        public void tipChanged() {
+            queries.tipChanged();
+        }
+
+        @Override
+        public void remember(Chain chain) {
+            chainFile.store(chain);
+        }
+    }
+
+    private record StoredFiles(BlockStore store) implements BlockFiles {
+        @Override
+        public Optional<Path> find(Hash block) {
+            return store.has(block) ? Optional.of(store.path(block)) : Optional.empty();
+        }
+
+        @Override
+        public void damaged(Hash block) {
+            try {
+                store.suspect(block);
+            } catch (IOException e) {
+                LOG.warn("cannot verify block {}: {}", block, e.toString());
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package tipfleet.serving.replica;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ReadMode;
+import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.runtime.control.Seats;
+import tipfleet.storage.store.StoreSettings;
+
+/**
+ * Everything that an operator decides about a replica.
+ *
+ * @param forgetEpoch the highest epoch that this replica has served, to let it follow a coordinator that has lost it
+ * @param drainTime how long to keep answering after turning unready, so that balancers can move away
+ * @param drills null in production
+ */
+public record ReplicaSettings(
+        String id,
+        Path data,
+        int port,
+        Seats coordinators,
+        ReadMode readMode,
+        ImportPlan.Limits retention,
+        StoreSettings store,
+        @Nullable Long forgetEpoch,
+        Duration drainTime,
+        @Nullable Drills drills) {
+
+    /**
+     * Faults made on purpose. Any value turns on the route that stalls imports.
+     *
+     * @param stallOneIn stalls one import in this many, at random; 0 for none
+     */
+    public record Drills(int stallOneIn, Duration stall) {}
+}

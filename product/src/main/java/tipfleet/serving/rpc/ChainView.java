@@ -1,0 +1,174 @@
+package tipfleet.serving.rpc;
+
+import static tipfleet.serving.rpc.RpcException.Code.NOT_FOUND;
+import static tipfleet.serving.rpc.RpcException.Code.PRUNED_HISTORY;
+import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
+import static tipfleet.serving.rpc.RpcException.Code.UNAVAILABLE;
+import static tipfleet.serving.rpc.RpcException.Code.UNKNOWN_FINALITY;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.rpc.BlockRef.ByHash;
+import tipfleet.serving.rpc.BlockRef.ByHeight;
+import tipfleet.serving.rpc.BlockRef.Position;
+import tipfleet.serving.rpc.BlockRef.Tag;
+import tipfleet.storage.store.Snapshot;
+import tipfleet.storage.store.StoredTransaction;
+
+/**
+ * The tip's chain as one request sees it. It decides what can be answered truly, and bounds how much the request
+ * reads. The bounds are counts, never time, so that every replica gives up at the same point.
+ */
+final class ChainView {
+    static final int MAX_BLOCKS_SCANNED = 10_000;
+    static final int MAX_TRANSACTIONS_READ = 200_000;
+    static final long MAX_BYTES_READ = 128L << 20;
+
+    private final Tip tip;
+    private final Snapshot snapshot;
+    private long blocksScanned;
+    private long transactionsRead;
+    private long bytesRead;
+
+    ChainView(Tip tip, Snapshot snapshot) {
+        this.tip = tip;
+        this.snapshot = snapshot;
+    }
+
+    BlockHeader tip() {
+        return snapshot.header();
+    }
+
+    /** Null for a height past the tip, or a hash that is not on its chain. */
+    @Nullable
+    BlockHeader block(BlockRef ref) {
+        return switch (ref) {
+            case ByHash(Hash hash) -> snapshot.block(hash);
+            case Position position -> {
+                long height = height(position);
+                yield height > tip().height() ? null : blockAt(height);
+            }
+        };
+    }
+
+    /** The block at a height that is not past the tip. */
+    BlockHeader blockAt(long height) {
+        BlockHeader block = snapshot.block(height);
+        if (block == null) {
+            // The chain had such a block, so null would be untrue.
+            throw new RpcException(
+                    PRUNED_HISTORY, "pruned history unavailable: the first stored block is " + firstHeight());
+        }
+        return block;
+    }
+
+    long height(Position position) {
+        return switch (position) {
+            case ByHeight(long height) -> height;
+            case Tag.LATEST -> tip().height();
+            case Tag.EARLIEST -> firstHeight();
+            case Tag.FINALIZED -> finalHeight();
+            case Tag.PENDING ->
+                throw new RpcException(UNAVAILABLE, "pending is not available: replicas see only published blocks");
+        };
+    }
+
+    Account account(Address address, BlockRef ref) {
+        BlockHeader block = ref == Tag.LATEST ? tip() : block(ref);
+        if (block == null) {
+            throw new RpcException(NOT_FOUND, "header not found: that block is not on the tip's chain");
+        }
+        // A replica may happen to hold older state, but the others need not.
+        if (block.height() < tip.finalHeight()) {
+            throw new RpcException(
+                    UNAVAILABLE,
+                    "historical state is not available below block " + tip.finalHeight()
+                            + ", where the fork window ends");
+        }
+        return snapshot.account(address, block.height());
+    }
+
+    @Nullable
+    StoredTransaction transaction(Hash hash) {
+        StoredTransaction found = snapshot.transaction(hash);
+        if (found != null) {
+            countBytes(found);
+        }
+        return found;
+    }
+
+    /** The block's {@code ethereum} member, or empty. */
+    Bytes member(BlockHeader block) {
+        Bytes member = snapshot.ethereum(block);
+        countBytes(member.length());
+        return member;
+    }
+
+    void forEachTransaction(BlockHeader block, Consumer<StoredTransaction> action) {
+        transactionsRead += block.transactionCount();
+        requireWithin(transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
+        // One at a time: a block can be larger than a worker's share of the heap.
+        snapshot.transactions(block, 0, block.transactionCount(), transaction -> {
+            countBytes(transaction);
+            action.accept(transaction);
+            return true;
+        });
+    }
+
+    void countScannedBlocks(long blocks) {
+        blocksScanned += blocks;
+        requireWithin(blocksScanned, MAX_BLOCKS_SCANNED, "blocks");
+    }
+
+    private void countBytes(StoredTransaction stored) {
+        countBytes(stored.transaction().data().length()
+                + stored.transaction().ethereum().length());
+    }
+
+    private void countBytes(int bytes) {
+        bytesRead += bytes;
+        requireWithin(bytesRead, MAX_BYTES_READ, "bytes");
+    }
+
+    private static void requireWithin(long used, long limit, String unit) {
+        if (used > limit) {
+            throw new RpcException(
+                    TOO_LARGE, "the request would read over " + limit + " " + unit + "; ask for fewer blocks at once");
+        }
+    }
+
+    /**
+     * On Ethereum the validators decide what is final, about 64 blocks back, and an exchange credits deposits on that
+     * word. The end of the fork window is no substitute. Other ledgers have no finality but the fleet's.
+     */
+    private long finalHeight() {
+        if (!member(tip()).isEmpty()) {
+            throw new RpcException(UNKNOWN_FINALITY, "unknown block: replicas do not see the chain's finality votes");
+        }
+        if (tip.finalHeight() < 0 || snapshot.block(tip.finalHeight()) == null) {
+            throw new RpcException(UNKNOWN_FINALITY, "unknown block: no block is final yet");
+        }
+        return tip.finalHeight();
+    }
+
+    /** Heights are contiguous up to the tip, so the first is found by bisection. */
+    private long firstHeight() {
+        long low = 0;
+        long high = tip().height();
+        while (low < high) {
+            long middle = low + (high - low) / 2;
+            if (snapshot.block(middle) == null) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

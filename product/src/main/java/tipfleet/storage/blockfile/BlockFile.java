@@ -1,0 +1,154 @@
+package tipfleet.storage.blockfile;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+
+/**
+ * Reads one block file. Making one reads nothing, and any thread may use it.
+ *
+ * <p>Every method throws {@link DamagedFileException} rather than return bytes that fail their checksum.
+ */
+public final class BlockFile {
+    /** Enough for most transactions to take one read. */
+    private static final int USUAL_FRAME_BYTES = 512;
+
+    private final BlockInfo info;
+    private final Frames frames;
+
+    public BlockFile(BlockInfo info, ByteSource source) {
+        this.info = info;
+        this.frames = new Frames(source, info.hash(), info.sizeBytes());
+    }
+
+    /** Makes a result from a transaction and its index in the block. */
+    @FunctionalInterface
+    public interface TransactionMapper<T> {
+        T map(BlockHeader block, int index, Transaction transaction);
+    }
+
+    /** Checks a whole file against its registered size and content digest. */
+    public static void verify(Path file, BlockInfo info) throws IOException {
+        long size = Files.size(file);
+        if (size != info.sizeBytes()) {
+            throw new DamagedFileException("the file has " + size + " bytes, not " + info.sizeBytes());
+        }
+        if (!ChunkDigests.of(file).root().equals(info.digest())) {
+            throw new DamagedFileException("the file does not match its content digest");
+        }
+    }
+
+    /** The header in the file of the block with that hash. */
+    public static BlockHeader header(Path file, Hash hash) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            return layout(new Frames(ByteSource.of(channel), hash, channel.size()))
+                    .header();
+        }
+    }
+
+    /** Describes the file of a block of which only the hash and digest are known. Checks only its first frame. */
+    public static BlockInfo describe(Path file, Hash hash, Hash digest) throws IOException {
+        return new BlockInfo(header(file, hash), Files.size(file), digest);
+    }
+
+    /** The block as it was published. */
+    public static Block decode(Path file, BlockInfo info) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            return new BlockFile(info, ByteSource.of(channel)).decode();
+        }
+    }
+
+    public BlockInfo info() {
+        return info;
+    }
+
+    public BlockIndex loadIndex() throws IOException {
+        return loadIndex(ByteBuffer::allocate);
+    }
+
+    /** Keeps the index in buffers from {@code memory}, which is given their sizes. */
+    public BlockIndex loadIndex(IntFunction<ByteBuffer> memory) throws IOException {
+        return BlockIndex.load(frames, layout(), memory);
+    }
+
+    public Bytes ethereum() throws IOException {
+        ByteBuffer payload = frames.read(layout().ethereum(), USUAL_FRAME_BYTES);
+        return Bytes.read(payload, payload.remaining());
+    }
+
+    /** The position of the transaction with that index, or the end of the last one for an index past it. */
+    public int position(int index) throws IOException {
+        int slot = Math.clamp(index, 0, info.header().transactionCount());
+        ByteBuffer group = frames.read(Layout.groupPosition(slot / Layout.GROUP_POSITIONS), Layout.GROUP_BYTES);
+        return group.getInt(group.position() + slot % Layout.GROUP_POSITIONS * Integer.BYTES);
+    }
+
+    /** The transaction at a position that an index gave. */
+    public <T> T transaction(int position, TransactionMapper<T> mapper) throws IOException {
+        return map(frames.read(position, USUAL_FRAME_BYTES), mapper);
+    }
+
+    /** Visits up to {@code limit} transactions, in block order from {@code firstIndex}, while more are wanted. */
+    public <T> void transactions(int firstIndex, int limit, TransactionMapper<T> mapper, Predicate<T> wantsMore)
+            throws IOException {
+        int count = Math.min(limit, info.header().transactionCount() - firstIndex);
+        if (count > 0) {
+            frames.scan(
+                    position(firstIndex),
+                    position(firstIndex + count),
+                    payload -> wantsMore.test(map(payload, mapper)));
+        }
+    }
+
+    private <T> T map(ByteBuffer payload, TransactionMapper<T> mapper) {
+        return mapper.map(info.header(), (int) Fields.getVarint(payload, "index"), Fields.getTransaction(payload));
+    }
+
+    Block decode() throws IOException {
+        BlockHeader header = info.header();
+        IntBuffer order =
+                frames.read(layout().accountOrder(), USUAL_FRAME_BYTES).asIntBuffer();
+        Account[] accounts = new Account[order.remaining()];
+        for (Table.Cursor entry = loadIndex().accounts().cursor(); entry.next(); ) {
+            accounts[order.get()] = Fields.getState(entry.value(), Address.read(entry.name()));
+        }
+        List<Transaction> transactions = new ArrayList<>();
+        transactions(0, header.transactionCount(), (_, _, transaction) -> transaction, transactions::add);
+        return new Block(
+                header.height(),
+                header.hash(),
+                header.parent(),
+                header.time(),
+                transactions,
+                Arrays.asList(accounts),
+                ethereum());
+    }
+
+    private Layout layout() throws IOException {
+        Layout layout = layout(frames);
+        if (!layout.header().equals(info.header())) {
+            throw new DamagedFileException("the file's header is not the registered one");
+        }
+        return layout;
+    }
+
+    private static Layout layout(Frames frames) throws IOException {
+        return Layout.read(frames.read(0, Layout.FRAME_BYTES));
+    }
+}

@@ -1,0 +1,66 @@
+package tipfleet.storage.blockfile;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
+
+/** What a block must satisfy beyond the syntax of the form that it was published in. */
+final class BlockRules {
+    /** A query holds a transaction in memory whole, so one huge transaction could otherwise stop every replica. */
+    static final int LARGEST_MEMBER_BYTES = 16 << 20;
+
+    private BlockRules() {}
+
+    /** Throws {@link InvalidBlockException} for the first field that breaks a rule. */
+    static void check(Block block) {
+        if (block.height() < 0 || block.height() == Long.MAX_VALUE) {
+            throw new InvalidBlockException("height", "must be from 0 to " + (Long.MAX_VALUE - 1));
+        }
+        if (block.time() < 0) {
+            throw new InvalidBlockException("time", "must not be negative");
+        }
+        if (block.hash().equals(block.parent())) {
+            throw new InvalidBlockException("parent", "must differ from the block's own hash");
+        }
+        checkSize(block.ethereum(), "ethereum");
+        for (int i = 0; i < block.transactions().size(); i++) {
+            try {
+                checkSize(block.transactions().get(i).data(), "data");
+                checkSize(block.transactions().get(i).ethereum(), "ethereum");
+            } catch (InvalidBlockException e) {
+                throw e.within("transactions[" + i + "]");
+            }
+        }
+        checkItems("transactions", block.transactions(), "hash", Transaction::hash, Transaction::nonce);
+        checkItems("accounts", block.accounts(), "address", Account::address, Account::nonce);
+    }
+
+    private static void checkSize(Bytes member, String field) {
+        if (member.length() > LARGEST_MEMBER_BYTES) {
+            throw new InvalidBlockException(field, "must not be over " + LARGEST_MEMBER_BYTES + " bytes");
+        }
+    }
+
+    private static <T> void checkItems(
+            String list, List<T> items, String keyField, Function<T, ?> key, ToLongFunction<T> nonce) {
+        Map<Object, Integer> seen = HashMap.newHashMap(items.size());
+        for (int i = 0; i < items.size(); i++) {
+            T item = items.get(i);
+            if (nonce.applyAsLong(item) < 0) {
+                throw new InvalidBlockException("%s[%d].nonce".formatted(list, i), "must not be negative");
+            }
+            Integer earlier = seen.put(key.apply(item), i);
+            if (earlier != null) {
+                throw new InvalidBlockException(
+                        "%s[%d].%s".formatted(list, i, keyField),
+                        "%s is listed twice, first as %s[%d]".formatted(key.apply(item), list, earlier));
+            }
+        }
+    }
+}

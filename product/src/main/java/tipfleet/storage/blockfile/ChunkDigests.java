@@ -1,0 +1,90 @@
+package tipfleet.storage.blockfile;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * The SHA-256 of each chunk of a block file. The file's content digest is the SHA-256 of this list, so a receiver
+ * checks the list once and then each chunk as it arrives, from anyone and in any order.
+ */
+public final class ChunkDigests {
+    public static final int CHUNK_BYTES = 128 * 1024;
+
+    private final byte[] digests;
+
+    private ChunkDigests(byte[] digests) {
+        this.digests = digests;
+    }
+
+    public static int chunkCount(long fileBytes) {
+        return Math.toIntExact(Math.ceilDiv(fileBytes, CHUNK_BYTES));
+    }
+
+    /** Digests the buffer's remaining bytes, leaving its position alone. */
+    public static ChunkDigests of(ByteBuffer file) {
+        ByteBuffer digests = ByteBuffer.allocate(chunkCount(file.remaining()) * Hash.BYTES);
+        for (int at = file.position(); digests.hasRemaining(); at += CHUNK_BYTES) {
+            digests.put(sha256(file.slice(at, Math.min(CHUNK_BYTES, file.limit() - at))));
+        }
+        return new ChunkDigests(digests.array());
+    }
+
+    public static ChunkDigests of(Path file) throws IOException {
+        long size = Files.size(file);
+        ByteBuffer digests = ByteBuffer.allocate(chunkCount(size) * Hash.BYTES);
+        byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, size)];
+        try (InputStream in = Files.newInputStream(file)) {
+            while (digests.hasRemaining()) {
+                digests.put(sha256(ByteBuffer.wrap(chunk, 0, in.readNBytes(chunk, 0, chunk.length))));
+            }
+        }
+        return new ChunkDigests(digests.array());
+    }
+
+    /** Reads {@link #toBytes}. Trust the result only if its {@link #root} is the registered digest. */
+    public static ChunkDigests parse(byte[] bytes) {
+        if (bytes.length % Hash.BYTES != 0) {
+            throw new IllegalArgumentException(bytes.length + " bytes are not a whole number of digests");
+        }
+        return new ChunkDigests(bytes.clone());
+    }
+
+    public byte[] toBytes() {
+        return digests.clone();
+    }
+
+    public int count() {
+        return digests.length / Hash.BYTES;
+    }
+
+    /** The file's content digest. */
+    public Hash root() {
+        return Hash.of(sha256(ByteBuffer.wrap(digests)));
+    }
+
+    /** Whether the buffer's remaining bytes are that chunk. Leaves its position alone. */
+    public boolean matches(int index, ByteBuffer chunk) {
+        if (index < 0 || index >= count()) {
+            return false;
+        }
+        int at = index * Hash.BYTES;
+        return Arrays.equals(sha256(chunk.duplicate()), 0, Hash.BYTES, digests, at, at + Hash.BYTES);
+    }
+
+    private static byte[] sha256(ByteBuffer bytes) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(bytes);
+            return digest.digest();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package tipfleet.storage.blockfile;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A Bloom filter that keeps all of a key's bits in one word, so asking a block costs one cache miss. At 16 bits a key
+ * it passes about one absent key in 200.
+ */
+final class Filter {
+    private static final int KEYS_PER_WORD = 4;
+    private static final int BITS_SET = 5;
+
+    private final ByteBuffer words;
+
+    /** Works on the buffer's remaining bytes, in place. */
+    Filter(ByteBuffer words) {
+        this.words = words.slice();
+    }
+
+    static Filter forKeys(int count) {
+        return new Filter(ByteBuffer.allocate((count / KEYS_PER_WORD + 1) * Long.BYTES));
+    }
+
+    void write(ByteBuffer out) {
+        out.put(words.duplicate());
+    }
+
+    void add(long fingerprint) {
+        int word = wordPosition(fingerprint);
+        words.putLong(word, words.getLong(word) | bits(fingerprint));
+    }
+
+    boolean mayContain(long fingerprint) {
+        long bits = bits(fingerprint);
+        return (words.getLong(wordPosition(fingerprint)) & bits) == bits;
+    }
+
+    private int wordPosition(long fingerprint) {
+        return (int) (((fingerprint >>> 32) * (words.capacity() / Long.BYTES)) >>> 32) * Long.BYTES;
+    }
+
+    /** A shift uses only the low six bits of its distance. */
+    private static long bits(long fingerprint) {
+        long bits = 0;
+        for (int i = 0; i < BITS_SET; i++) {
+            bits |= 1L << (fingerprint >>> (6 * i));
+        }
+        return bits;
+    }
+}

@@ -1,0 +1,167 @@
+package tipfleet.storage.blockfile;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted table in a block file. Its directory (each page's first key, and a filter) is held in memory, so an absent
+ * key rarely costs a read and a present one costs one.
+ *
+ * <p>A key is a name (a hash or an address) and, in the history table, a suffix.
+ */
+public final class Table {
+    private final Frames frames;
+    private final int nameBytes;
+    private final int keyBytes;
+
+    private final int pageCount;
+
+    /** The page count, each page's position and the end of the last, each page's first key, and the filter. */
+    private final ByteBuffer directory;
+
+    private final Filter filter;
+
+    Table(Frames frames, int directoryPosition, int nameBytes, int keyBytes, IntFunction<ByteBuffer> memory)
+            throws IOException {
+        this.frames = frames;
+        this.nameBytes = nameBytes;
+        this.keyBytes = keyBytes;
+        ByteBuffer checked = frames.read(directoryPosition, TableWriter.PAGE_BYTES);
+        directory = memory.apply(checked.remaining()).put(checked);
+        pageCount = directory.getInt(0);
+        filter = new Filter(directory.position(firstKeyAt(pageCount)));
+    }
+
+    /** The value for that name, as the remaining bytes of a buffer. */
+    public @Nullable ByteBuffer get(Key name) throws IOException {
+        if (!mayContain(name)) {
+            return null;
+        }
+        Cursor cursor = new Cursor();
+        return cursor.seek(name.bytes()) && cursor.hasName(name) ? cursor.value() : null;
+    }
+
+    /** A cursor before the first entry. */
+    public Cursor cursor() {
+        return new Cursor();
+    }
+
+    boolean mayContain(Key name) {
+        return filter.mayContain(name.fingerprint());
+    }
+
+    private int pagePosition(int page) {
+        return directory.getInt((1 + page) * Integer.BYTES);
+    }
+
+    private int firstKeyAt(int page) {
+        return (2 + pageCount) * Integer.BYTES + page * keyBytes;
+    }
+
+    /** Keys are whole numbers of ints. */
+    private boolean startsAtOrBefore(int page, ByteBuffer key) {
+        int start = firstKeyAt(page);
+        for (int at = 0; at < keyBytes; at += Integer.BYTES) {
+            int order = Integer.compareUnsigned(directory.getInt(start + at), key.getInt(at));
+            if (order != 0) {
+                return order < 0;
+            }
+        }
+        return true;
+    }
+
+    private int compare(byte[] bytes, int at, byte[] key) {
+        return Arrays.compareUnsigned(bytes, at, at + keyBytes, key, 0, keyBytes);
+    }
+
+    /** The last page that starts at or before the key, or else the first page. */
+    private int pageFor(ByteBuffer key) {
+        int low = 0;
+        int high = pageCount - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (startsAtOrBefore(middle, key)) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    /** A place in the table. Its entry may be read after a move that returned true. */
+    public final class Cursor {
+        private static final byte[] NO_PAGE = {};
+
+        private byte[] bytes = NO_PAGE;
+        private int page = -1;
+        private int at;
+        private int end;
+
+        private Cursor() {}
+
+        public boolean next() throws IOException {
+            if (at < end) {
+                at += keyBytes + 1 + valueLength();
+            }
+            return at < end || load(page + 1);
+        }
+
+        /** Compares names with the entry of a cursor in the same table of another block. */
+        public int compareName(Cursor other) {
+            return Arrays.compareUnsigned(bytes, at, at + nameBytes, other.bytes, other.at, other.at + nameBytes);
+        }
+
+        public void copyName(ByteBuffer out) {
+            out.put(bytes, at, nameBytes);
+        }
+
+        public void copyValue(ByteBuffer out) {
+            out.put(bytes, at + keyBytes + 1, valueLength());
+        }
+
+        public int keySuffix() {
+            return ByteBuffer.wrap(bytes).getInt(at + nameBytes);
+        }
+
+        /** Moves to the first entry at or after the key. */
+        boolean seek(byte[] key) throws IOException {
+            boolean valid = load(pageFor(ByteBuffer.wrap(key)));
+            while (valid && compare(bytes, at, key) < 0) {
+                valid = next();
+            }
+            return valid;
+        }
+
+        boolean hasName(Key name) {
+            return Arrays.equals(bytes, at, at + nameBytes, name.bytes(), 0, nameBytes);
+        }
+
+        ByteBuffer name() {
+            return ByteBuffer.wrap(bytes, at, nameBytes);
+        }
+
+        ByteBuffer value() {
+            return ByteBuffer.wrap(bytes, at + keyBytes + 1, valueLength());
+        }
+
+        private int valueLength() {
+            return Byte.toUnsignedInt(bytes[at + keyBytes]);
+        }
+
+        private boolean load(int number) throws IOException {
+            if (number >= pageCount) {
+                return false;
+            }
+            ByteBuffer payload = frames.read(pagePosition(number), pagePosition(number + 1) - pagePosition(number));
+            bytes = payload.array();
+            page = number;
+            at = payload.arrayOffset() + payload.position();
+            end = at + payload.remaining();
+            return true;
+        }
+    }
+}

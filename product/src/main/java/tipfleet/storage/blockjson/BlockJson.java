@@ -1,0 +1,147 @@
+package tipfleet.storage.blockjson;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads and writes one block as JSON, streaming. Neither direction closes its stream. */
+public final class BlockJson {
+    static final int MAX_DEPTH = 32;
+    static final int MAX_MEMBERS = 1024;
+    static final int MAX_NAME_LENGTH = 256;
+
+    /** No block file takes a larger {@code data} or {@code ethereum} member, so reading stops before it fills the heap. */
+    static final int MAX_MEMBER_BYTES = 16 << 20;
+
+    static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_DEPTH)
+                    .maxNameLength(MAX_NAME_LENGTH)
+                    .maxStringLength("0x".length() + 2 * MAX_MEMBER_BYTES)
+                    .build())
+            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .build();
+
+    private BlockJson() {}
+
+    /**
+     * Reads a block that fills the stream. Unknown members are ignored, and a repeated member is refused. Rules
+     * that hold for every form of a block, such as distinct transactions, are checked when it is encoded.
+     *
+     * @throws MalformedBlockException if the text is at fault; any other exception is the stream's own
+     */
+    public static Block read(InputStream in) throws IOException {
+        return only(in, BlockReader::read);
+    }
+
+    /** Takes blocks as they are read. */
+    public interface BlockConsumer {
+        void accept(Block block) throws IOException, InterruptedException;
+    }
+
+    /** Reads any number of blocks that follow each other, such as one to a line, holding one at a time. */
+    public static void readEach(InputStream in, BlockConsumer consumer) throws IOException, InterruptedException {
+        try (JsonValues values = new JsonValues(in)) {
+            for (Block block = values.next(BlockReader::read); block != null; block = values.next(BlockReader::read)) {
+                consumer.accept(block);
+            }
+        }
+    }
+
+    /**
+     * The form in which an {@code ethereum} member is stored and compared: no white space, and members sorted by name.
+     * Strings and numbers keep their values and spelling.
+     *
+     * @throws IllegalArgumentException if the bytes are not one JSON object within the limits
+     */
+    public static Bytes canonical(byte[] jsonObject) {
+        try {
+            return only(new ByteArrayInputStream(jsonObject), CanonicalJson::object);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    private static <T> T only(InputStream in, Function<JsonParser, T> reader) throws IOException {
+        try (JsonValues values = new JsonValues(in)) {
+            T value = values.next(reader);
+            if (value == null) {
+                throw new MalformedBlockException(FieldPath.ROOT, "expected a JSON object");
+            }
+            values.next(_ -> {
+                throw new IllegalArgumentException("more text follows the closing brace");
+            });
+            return value;
+        }
+    }
+
+    /** Writes the block on one line, in the form that {@link #read} takes. */
+    public static void write(Block block, OutputStream out) throws IOException {
+        try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
+            json.writeStartObject();
+            json.writeNumberProperty("height", block.height());
+            json.writeStringProperty("hash", block.hash().toString());
+            json.writeStringProperty("parent", block.parent().toString());
+            json.writeNumberProperty("time", block.time());
+            json.writeArrayPropertyStart("transactions");
+            block.transactions().forEach(transaction -> write(transaction, json));
+            json.writeEndArray();
+            json.writeArrayPropertyStart("accounts");
+            block.accounts().forEach(account -> write(account, json));
+            json.writeEndArray();
+            writeEthereum(block.ethereum(), json);
+            json.writeEndObject();
+        } catch (JacksonIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private static void write(Transaction transaction, JsonGenerator json) {
+        json.writeStartObject();
+        json.writeStringProperty("hash", transaction.hash().toString());
+        json.writeStringProperty("from", transaction.from().toString());
+        if (transaction.to() == null) {
+            json.writeNullProperty("to");
+        } else {
+            json.writeStringProperty("to", transaction.to().toString());
+        }
+        json.writeStringProperty("value", transaction.value().digits());
+        json.writeStringProperty("fee", transaction.fee().digits());
+        json.writeNumberProperty("nonce", transaction.nonce());
+        json.writeStringProperty("status", transaction.succeeded() ? "success" : "failed");
+        json.writeStringProperty("data", transaction.data().toString());
+        writeEthereum(transaction.ethereum(), json);
+        json.writeEndObject();
+    }
+
+    private static void write(Account account, JsonGenerator json) {
+        json.writeStartObject();
+        json.writeStringProperty("address", account.address().toString());
+        json.writeStringProperty("balance", account.balance().digits());
+        json.writeNumberProperty("nonce", account.nonce());
+        json.writeEndObject();
+    }
+
+    private static void writeEthereum(Bytes canonical, JsonGenerator json) {
+        if (!canonical.isEmpty()) {
+            json.writeName("ethereum");
+            json.writeRawValue(new String(canonical.array(), StandardCharsets.UTF_8));
+        }
+    }
+}

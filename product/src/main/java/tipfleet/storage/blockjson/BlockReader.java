@@ -1,0 +1,193 @@
+package tipfleet.storage.blockjson;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Transaction;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonParser.NumberType;
+import tools.jackson.core.JsonToken;
+
+/**
+ * The fields of a block. Each method starts at a value's first token and ends at its last, so when one throws {@link
+ * IllegalArgumentException}, the parser's position names the field.
+ */
+final class BlockReader {
+    /** A fault that shows only at the end of an object, in one of its members. */
+    static final class BadField extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final String member;
+        final String problem;
+
+        BadField(String member, String problem) {
+            this.member = member;
+            this.problem = problem;
+        }
+    }
+
+    private final JsonParser json;
+
+    private BlockReader(JsonParser json) {
+        this.json = json;
+    }
+
+    static Block read(JsonParser json) {
+        return new BlockReader(json).block();
+    }
+
+    private Block block() {
+        Long height = null;
+        Hash hash = null;
+        Hash parent = null;
+        Long time = null;
+        List<Transaction> transactions = null;
+        List<Account> accounts = null;
+        Bytes ethereum = Bytes.EMPTY;
+        Members members = new Members(json);
+        for (String name = members.next(); name != null; name = members.next()) {
+            switch (name) {
+                case "height" -> height = wholeNumber();
+                case "hash" -> hash = hash();
+                case "parent" -> parent = hash();
+                case "time" -> time = wholeNumber();
+                case "transactions" -> transactions = list(this::transaction);
+                case "accounts" -> accounts = list(this::account);
+                case "ethereum" -> ethereum = ethereum();
+                default -> json.skipChildren();
+            }
+        }
+        return new Block(
+                required(height, "height"),
+                required(hash, "hash"),
+                required(parent, "parent"),
+                required(time, "time"),
+                required(transactions, "transactions"),
+                required(accounts, "accounts"),
+                ethereum);
+    }
+
+    private Transaction transaction() {
+        Hash hash = null;
+        Address from = null;
+        Address to = null;
+        Amount value = null;
+        Amount fee = null;
+        Long nonce = null;
+        Boolean succeeded = null;
+        Bytes data = Bytes.EMPTY;
+        Bytes ethereum = Bytes.EMPTY;
+        Members members = new Members(json);
+        for (String name = members.next(); name != null; name = members.next()) {
+            switch (name) {
+                case "hash" -> hash = hash();
+                case "from" -> from = address();
+                case "to" -> to = json.hasToken(JsonToken.VALUE_NULL) ? null : address();
+                case "value" -> value = amount();
+                case "fee" -> fee = amount();
+                case "nonce" -> nonce = wholeNumber();
+                case "status" -> succeeded = status();
+                case "data" -> data = Bytes.wrap(Hex.parse(string("a string of 0x and hex digits")));
+                case "ethereum" -> ethereum = ethereum();
+                default -> json.skipChildren();
+            }
+        }
+        // A misspelt "to" must not turn a payment into a contract's creation.
+        if (!members.saw("to")) {
+            throw new BadField("to", "missing; write null if there is no recipient");
+        }
+        return new Transaction(
+                required(hash, "hash"),
+                required(from, "from"),
+                to,
+                required(value, "value"),
+                required(fee, "fee"),
+                required(nonce, "nonce"),
+                required(succeeded, "status"),
+                data,
+                ethereum);
+    }
+
+    private Account account() {
+        Address address = null;
+        Amount balance = null;
+        Long nonce = null;
+        Members members = new Members(json);
+        for (String name = members.next(); name != null; name = members.next()) {
+            switch (name) {
+                case "address" -> address = address();
+                case "balance" -> balance = amount();
+                case "nonce" -> nonce = wholeNumber();
+                default -> json.skipChildren();
+            }
+        }
+        return new Account(required(address, "address"), required(balance, "balance"), required(nonce, "nonce"));
+    }
+
+    private <T> List<T> list(Supplier<T> item) {
+        if (!json.hasToken(JsonToken.START_ARRAY)) {
+            throw new IllegalArgumentException("expected a JSON array");
+        }
+        List<T> items = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            items.add(item.get());
+        }
+        return items;
+    }
+
+    private Hash hash() {
+        return Hash.parse(string("a string of 0x and 64 hex digits"));
+    }
+
+    private Address address() {
+        return Address.parse(string("a string of 0x and 40 hex digits"));
+    }
+
+    private Amount amount() {
+        return new Amount(string("a string of decimal digits, such as \"1500\""));
+    }
+
+    private boolean status() {
+        String expected = "\"success\" or \"failed\"";
+        return switch (string(expected)) {
+            case "success" -> true;
+            case "failed" -> false;
+            default -> throw new IllegalArgumentException("expected " + expected);
+        };
+    }
+
+    private Bytes ethereum() {
+        return json.hasToken(JsonToken.VALUE_NULL) ? Bytes.EMPTY : CanonicalJson.object(json);
+    }
+
+    private long wholeNumber() {
+        if (!json.hasToken(JsonToken.VALUE_NUMBER_INT)
+                || json.getNumberType() == NumberType.BIG_INTEGER
+                || json.getLongValue() < 0) {
+            throw new IllegalArgumentException("expected a whole number from 0 to 2^63-1, without quotes");
+        }
+        return json.getLongValue();
+    }
+
+    private String string(String expected) {
+        if (!json.hasToken(JsonToken.VALUE_STRING)) {
+            throw new IllegalArgumentException("expected " + expected);
+        }
+        return json.getString();
+    }
+
+    private static <T> T required(@Nullable T value, String member) {
+        if (value == null) {
+            throw new BadField(member, "missing");
+        }
+        return value;
+    }
+}

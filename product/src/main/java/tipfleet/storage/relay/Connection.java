@@ -1,0 +1,127 @@
+package tipfleet.storage.relay;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import tipfleet.storage.blockfile.ChunkDigests;
+
+/** One authenticated connection between a sink and a source, from either end. It lives on the relay's event loop. */
+final class Connection extends ChannelInboundHandlerAdapter {
+    static final String SERVICE = "relay/1";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int PING_SECONDS = 1;
+
+    /** After a partition, a new connection works at once, while TCP's retries on the old one are seconds apart. */
+    private static final int SILENCE_SECONDS = 4;
+
+    /** Chunks wait in their files, so only small messages count, and only a peer that never reads gets near this. */
+    private static final int MAX_UNSENT_BYTES = 4 << 20;
+
+    interface Handler {
+        void received(Connection from, Message message);
+
+        void closed(Connection connection);
+    }
+
+    private final Channel channel;
+    private final Handler handler;
+
+    private Connection(Channel channel, Handler handler) {
+        this.channel = channel;
+        this.handler = handler;
+    }
+
+    static Connection install(Channel channel, Handler handler) {
+        Connection connection = new Connection(channel, handler);
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 4 * ChunkDigests.CHUNK_BYTES))
+                .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
+        channel.pipeline()
+                .addLast(
+                        new Cork(),
+                        new FlushConsolidationHandler(
+                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+                        new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0),
+                        new MessageDecoder(),
+                        new MessageEncoder(),
+                        connection);
+        return connection;
+    }
+
+    /** Never calls back into the handler: the write is flushed, and a failure noticed, in a later task. */
+    void send(Message message) {
+        channel.writeAndFlush(message).addListener(written -> {
+            if (!written.isSuccess()) {
+                channel.close();
+            }
+        });
+    }
+
+    /** Closes the connection of a peer that broke the protocol. */
+    void reject(String reason) {
+        if (channel.isOpen()) {
+            LOG.warn("closing the relay connection with {}: {}", this, reason);
+            channel.close();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (!(message instanceof Message.Ping)) {
+                handler.received(this, (Message) message);
+            }
+        } finally {
+            if (message instanceof Message.ChunkIn chunk) {
+                chunk.bytes().release();
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (!channel.isWritable()) {
+            reject("it does not read what it asks for");
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        handler.closed(this);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent idle) {
+            if (idle.state() == IdleState.WRITER_IDLE) {
+                send(new Message.Ping());
+            } else {
+                channel.close();
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+                .setCause(cause)
+                .log("closing the relay connection with {}", this);
+        channel.close();
+    }
+
+    @Override
+    public String toString() {
+        return String.valueOf(channel.remoteAddress());
+    }
+}

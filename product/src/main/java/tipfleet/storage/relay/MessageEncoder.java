@@ -1,0 +1,53 @@
+package tipfleet.storage.relay;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.MessageToMessageEncoder;
+import java.util.List;
+import tipfleet.protocol.ledger.Hash;
+
+/** Writes the frames that {@link MessageDecoder} describes. */
+final class MessageEncoder extends MessageToMessageEncoder<Message> {
+    MessageEncoder() {
+        super(Message.class);
+    }
+
+    @Override
+    protected void encode(ChannelHandlerContext context, Message message, List<Object> out) {
+        ByteBuf frame = context.alloc().ioBuffer().writeInt(0);
+        out.add(frame);
+        long trailingBytes = 0;
+        switch (message) {
+            case Message.Ping _ -> frame.writeByte(MessageDecoder.PING);
+            case Message.Want want ->
+                begin(frame, MessageDecoder.WANT, want.digest())
+                        .writeBytes(want.block().toBytes());
+            case Message.Unwant unwant -> begin(frame, MessageDecoder.UNWANT, unwant.digest());
+            case Message.Request request ->
+                begin(frame, MessageDecoder.REQUEST, request.digest())
+                        .writeInt(request.chunk())
+                        .writeBoolean(request.urgency() == Urgency.LIVE);
+            case Message.Corrupt corrupt ->
+                begin(frame, MessageDecoder.CORRUPT, corrupt.digest()).writeInt(corrupt.chunk());
+            case Message.Manifest manifest ->
+                frame.writeByte(MessageDecoder.MANIFEST)
+                        .writeBytes(manifest.chunks().toBytes());
+            case Message.Have have ->
+                begin(frame, MessageDecoder.HAVE, have.digest())
+                        .writeBytes(have.chunks().toByteArray());
+            case Message.Declined declined ->
+                begin(frame, MessageDecoder.DECLINED, declined.digest()).writeInt(declined.chunk());
+            case Message.ChunkOut chunk -> {
+                begin(frame, MessageDecoder.CHUNK, chunk.digest()).writeInt(chunk.chunk());
+                trailingBytes = chunk.bytes().count();
+                out.add(chunk.bytes());
+            }
+            case Message.ChunkIn _ -> throw new IllegalArgumentException("chunks are sent from files");
+        }
+        frame.setInt(0, Math.toIntExact(frame.readableBytes() - Integer.BYTES + trailingBytes));
+    }
+
+    private static ByteBuf begin(ByteBuf frame, int type, Hash digest) {
+        return frame.writeByte(type).writeBytes(digest.toBytes());
+    }
+}

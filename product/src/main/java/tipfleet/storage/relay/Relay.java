@@ -1,0 +1,110 @@
+package tipfleet.storage.relay;
+
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.runtime.net.Listener;
+import tipfleet.runtime.net.Network;
+import tipfleet.storage.blockfile.ChunkDigests;
+
+/** One node's part in spreading blocks. Any thread may call it; its state belongs to one event loop. */
+public final class Relay implements AutoCloseable {
+    private final Loop loop;
+    private final Uploads uploads;
+    private final Downloads downloads;
+    private final Listener listener;
+
+    private Relay(Network network, int port, EventLoop eventLoop, BlockFiles files, PrometheusRegistry registry) {
+        RelayMetrics metrics = new RelayMetrics(registry);
+        loop = new Loop(eventLoop);
+        uploads = new Uploads(loop, new ShareOpener(files), metrics);
+        downloads = new Downloads(
+                loop,
+                (to, setup) -> network.dialInTheClear(eventLoop, to, Connection.SERVICE, setup),
+                uploads,
+                metrics);
+        listener = network.listenInTheClear(eventLoop, port, Connection.SERVICE, uploads::accepted);
+    }
+
+    /**
+     * Listens on the port, or on a free one if it is 0.
+     *
+     * @param eventLoop hashes and writes chunks, so it must not be the one that renews leases. Relays may share it
+     */
+    public static Relay start(
+            Network network, int port, EventLoop eventLoop, BlockFiles files, PrometheusRegistry metrics) {
+        return new Relay(network, port, eventLoop, files, metrics);
+    }
+
+    public Endpoint endpoint() {
+        return listener.endpoint();
+    }
+
+    /** Sets the peers to pull from, for the fetches under way too. */
+    public void sources(Sources sources) {
+        loop.execute(() -> downloads.sources(sources));
+    }
+
+    /**
+     * Fetches a block that the tip may be waiting for, and passes its chunks on meanwhile. Earlier calls have priority.
+     *
+     * <p>The result completes, on the event loop, when {@code staging} is whole, verified and synced; its name is not
+     * synced. It never times out, and fails only if this node's disk does. It empties an existing file, and
+     * cancelling it leaves the file. The caller's thread opens the file, so it is never created after a cancel.
+     * A block may have one fetch at a time.
+     */
+    public CompletableFuture<Void> fetch(BlockInfo block, Path staging) {
+        return fetch(block, staging, Urgency.LIVE);
+    }
+
+    /** Like {@link #fetch}, for history: from a serving peer, throttled, and behind every live block. */
+    public CompletableFuture<Void> fetchOld(BlockInfo block, Path staging) {
+        return fetch(block, staging, Urgency.CATCH_UP);
+    }
+
+    /**
+     * Starts spreading a new block from the only node that has it. The caller vouches for the file and its digests.
+     * Sinks wait until {@code released}, which must not block. Call {@link #release} when it changes.
+     */
+    public void seed(BlockInfo block, ChunkDigests manifest, Path file, BooleanSupplier released) throws IOException {
+        Share share = ShareOpener.openWhole(block.hash(), manifest, file);
+        share.released = released;
+        share.pinned = true;
+        share.offers.startRationing();
+        loop.execute(() -> {
+            uploads.share(share);
+            uploads.unpinSoon(share);
+        });
+    }
+
+    /** Offers the seeds that have been released since. */
+    public void release() {
+        loop.execute(uploads::announce);
+    }
+
+    /** Cancels every fetch. Must not be called on the event loop. */
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            downloads.close();
+            uploads.close();
+        });
+        listener.close();
+    }
+
+    private CompletableFuture<Void> fetch(BlockInfo block, Path staging, Urgency urgency) {
+        try {
+            Download download = new Download(block, urgency, loop, staging);
+            loop.execute(() -> downloads.start(download));
+            return download.result;
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

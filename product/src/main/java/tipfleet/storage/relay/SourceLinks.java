@@ -1,0 +1,113 @@
+package tipfleet.storage.relay;
+
+import io.netty.channel.Channel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.runtime.net.Dialer;
+
+/** Keeps a connection to each of this node's sources. */
+final class SourceLinks {
+    /** A peer that is no longer a source stays connected this long: to finish its blocks, and in case it returns. */
+    private static final Duration RETIREMENT = Duration.ofSeconds(10);
+
+    private final Loop loop;
+    private final BiFunction<Endpoint, Consumer<Channel>, Dialer> dial;
+    private final Connection.Handler handler;
+    private final Runnable changed;
+    private final Map<Endpoint, Link> links = new HashMap<>();
+    private Sources sources = Sources.NONE;
+    private int turn;
+
+    /** @param changed runs when {@link #connected} may have grown */
+    SourceLinks(
+            Loop loop,
+            BiFunction<Endpoint, Consumer<Channel>, Dialer> dial,
+            Connection.Handler handler,
+            Runnable changed) {
+        this.loop = loop;
+        this.dial = dial;
+        this.handler = handler;
+        this.changed = changed;
+    }
+
+    void set(Sources next) {
+        sources = next;
+        List<Endpoint> endpoints = next.relays().stream().map(Peer::relay).toList();
+        endpoints.forEach(endpoint -> links.computeIfAbsent(endpoint, Link::new));
+        links.forEach((endpoint, link) -> link.setRetired(!endpoints.contains(endpoint)));
+        changed.run();
+    }
+
+    List<Connection> connected() {
+        return connections(sources.relays());
+    }
+
+    /** The connected sources in the order to ask them for an old block: the serving ones first, taking turns. */
+    List<Connection> forOldBlock() {
+        List<Connection> serving = connections(sources.serving());
+        Collections.rotate(serving, turn++);
+        return Stream.concat(serving.stream(), connected().stream()).distinct().toList();
+    }
+
+    void close() {
+        links.values().forEach(link -> link.dialer.close());
+        links.clear();
+    }
+
+    private List<Connection> connections(List<Peer> peers) {
+        List<Connection> connections = new ArrayList<>();
+        for (Peer peer : peers) {
+            Link link = links.get(peer.relay());
+            if (link != null && link.connection != null) {
+                connections.add(link.connection);
+            }
+        }
+        return connections;
+    }
+
+    private final class Link {
+        final Endpoint endpoint;
+        final Dialer dialer;
+
+        @Nullable
+        Connection connection;
+
+        @Nullable
+        Future<?> retirement;
+
+        Link(Endpoint endpoint) {
+            this.endpoint = endpoint;
+            dialer = dial.apply(endpoint, this::opened);
+        }
+
+        void setRetired(boolean retired) {
+            if (retired && retirement == null) {
+                retirement = loop.after(RETIREMENT.toNanos(), () -> {
+                    links.remove(endpoint);
+                    dialer.close();
+                });
+            } else if (!retired && retirement != null) {
+                retirement.cancel(false);
+                retirement = null;
+            }
+        }
+
+        private void opened(Channel channel) {
+            connection = Connection.install(channel, handler);
+            channel.closeFuture().addListener(_ -> connection = null);
+            changed.run();
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package tipfleet.storage.store;
+
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.BlockIndex;
+
+/**
+ * A block that is not in the base yet, and so is searched through its own index. Only the holder of a reference may read
+ * that: see {@link Indexes}.
+ */
+record IndexedBlock(BlockFile file, BlockIndex index, References references, Runnable onUnused)
+        implements AutoCloseable {
+    BlockInfo info() {
+        return file.info();
+    }
+
+    boolean tryRetain() {
+        return references.tryRetain();
+    }
+
+    /** Releases one reference. */
+    @Override
+    public void close() {
+        if (references.release()) {
+            onUnused.run();
+        }
+    }
+}

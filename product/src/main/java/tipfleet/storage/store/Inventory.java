@@ -1,0 +1,22 @@
+package tipfleet.storage.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+
+/**
+ * What a store has at one moment. A block that is settling shows in the count or in the list, never in neither.
+ *
+ * @param lastFinal the highest block of the final chain, if one has settled
+ * @param unsettled the undamaged blocks that have not settled, lowest first
+ * @param damaged blocks whose files must be fetched and added again, lowest first
+ * @param damagedUnsettled those of them that have not settled, and so may never be needed
+ * @param recovering whether this disk's settled log has yet to be replayed, after a start or damage
+ */
+public record Inventory(
+        long settledCount,
+        @Nullable BlockInfo lastFinal,
+        List<BlockInfo> unsettled,
+        List<BlockInfo> damaged,
+        List<BlockInfo> damagedUnsettled,
+        boolean recovering) {}

@@ -1,0 +1,35 @@
+package tipfleet.coordinator.raft;
+
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+
+final class MemoryLogFile implements LogFile {
+    byte[] content = new byte[0];
+
+    static byte[] join(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
+    }
+
+    @Override
+    public byte[] read() {
+        return content;
+    }
+
+    @Override
+    public void append(byte[] bytes) {
+        content = join(content, bytes);
+    }
+
+    @Override
+    public void replace(Function<String, byte[]> newContent) {
+        content = newContent.apply("seal");
+    }
+
+    @Override
+    public boolean isCopy(String seal) {
+        return false;
+    }
+}

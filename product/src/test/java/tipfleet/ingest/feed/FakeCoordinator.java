@@ -1,0 +1,156 @@
+package tipfleet.ingest.feed;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.ChainUpdate;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.ToFeed;
+import tipfleet.runtime.control.CoordinatorLinks;
+import tipfleet.runtime.control.Downlink.ForFeed;
+import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.Link;
+import tipfleet.runtime.net.LinkHandler;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
+
+/** A leader with the real chain and links, whose tip the test moves, and one replica that remembers what settled. */
+final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoCloseable {
+    static final int FORK_WINDOW = 2;
+    static final int MAX_AHEAD = 4;
+    static final long HANDOVER_NANOS = 200_000_000;
+
+    final Seats seats;
+    volatile boolean replicaKnowsHistory = true;
+    volatile boolean losesAnswers;
+    volatile boolean hasQuorum = true;
+
+    private final Resources resources = new Resources();
+    private final EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
+    private final Peer replica;
+    private List<Settled> settled = List.of();
+    private Chain chain = Chain.EMPTY;
+    private Link<ForFeed> feed;
+    private long term = 1;
+    private int subscriptions;
+    private FromFeed.Subscribe subscription;
+
+    FakeCoordinator(Network network) {
+        resources.add(() -> Transport.stop(loop));
+        Endpoint links = resources
+                .add(network.listen(loop, 0, List.of(CoordinatorLinks.FEED_SERVICE.handledBy(this))))
+                .endpoint();
+        seats = new Seats(Map.of("coordinator", new Endpoint(links.host(), links.port() - 1)));
+        Endpoint api = resources
+                .add(ApiServer.bindInternal(network, 0))
+                .route("GET", "/v1/stored/*", call -> call.respondJson(200, stored(call.segment(2, Hash::parse))))
+                .start()
+                .endpoint();
+        replica = new Peer("replica", api, api);
+    }
+
+    synchronized Chain chain() {
+        return chain;
+    }
+
+    synchronized void moveTip(Hash block) {
+        apply(chain.moveTip(block, FORK_WINDOW, chain.settledCount()));
+        settled = Stream.concat(settled.stream(), chain.recentSettled().stream())
+                .distinct()
+                .toList();
+    }
+
+    synchronized void elect() {
+        losesAnswers = false;
+        send(new ToFeed.Leading(++term));
+    }
+
+    /** The feed's link breaks, and the next one reaches a leader of an earlier time. */
+    synchronized void goBackTo(long oldTerm, Chain oldChain) {
+        term = oldTerm;
+        chain = oldChain;
+        feed.close();
+    }
+
+    synchronized FromFeed.Subscribe lastSubscription() {
+        return subscription;
+    }
+
+    synchronized int subscriptions() {
+        return subscriptions;
+    }
+
+    @Override
+    public synchronized void opened(Link<ForFeed> link) {
+        feed = link;
+        send(new ToFeed.Leading(term));
+    }
+
+    @Override
+    public synchronized void received(Link<ForFeed> link, FromFeed message) {
+        switch (message) {
+            case FromFeed.Subscribe subscribe -> {
+                subscription = subscribe;
+                subscriptions++;
+                send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
+                send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), 0));
+            }
+            case FromFeed.Register _ when !hasQuorum -> {}
+            case FromFeed.Register(BlockInfo block) -> {
+                Verdict verdict = chain.judge(block, MAX_AHEAD);
+                if (verdict == Verdict.REGISTERED) {
+                    apply(new ChainEvent.BlockRegistered(block, 2));
+                }
+                if (!losesAnswers) {
+                    send(new ToFeed.Judged(term, block, verdict));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void closed(Link<ForFeed> link) {}
+
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    private synchronized BlockInfo stored(Hash hash) {
+        if (!replicaKnowsHistory) {
+            throw new ApiException(503, "catching_up", "this replica lacks some history");
+        }
+        return settled.stream()
+                .map(Settled::block)
+                .filter(block -> block.hash().equals(hash))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(404, "not_found", "no such block"));
+    }
+
+    private void apply(ChainEvent event) {
+        send(new ToFeed.ChainChanged(
+                term,
+                new ChainUpdate.Events(chain.version(), List.of(event)),
+                event instanceof ChainEvent.TipMoved ? HANDOVER_NANOS : 0));
+        chain = chain.apply(event);
+    }
+
+    /** Always through the loop's queue: what the loop sent directly could overtake what the test's thread had sent. */
+    private void send(ToFeed message) {
+        Link<ForFeed> link = feed;
+        loop.execute(() -> link.send(new ForFeed(message, List.of())));
+    }
+}

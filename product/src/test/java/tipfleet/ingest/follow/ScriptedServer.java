@@ -1,0 +1,91 @@
+package tipfleet.ingest.follow;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A JSON-RPC server on loopback whose answers the test decides. It answers a batch in reverse, as servers may. */
+final class ScriptedServer implements AutoCloseable {
+    static final JsonMapper JSON = JsonMapper.shared();
+
+    /** Thrown by a script to answer a call with an error. */
+    static final class RpcError extends RuntimeException {
+        private static final long serialVersionUID = 1;
+        final int code;
+
+        RpcError(int code, String message) {
+            super(message);
+            this.code = code;
+        }
+    }
+
+    private final HttpServer server;
+
+    /** From a call's method and parameters to its result. */
+    volatile BiFunction<String, JsonNode, JsonNode> script;
+
+    /** The status of the next request. Anything but 200 comes with a page that is not JSON. */
+    volatile IntSupplier status = () -> 200;
+
+    volatile String lastAuthorization;
+
+    ScriptedServer(BiFunction<String, JsonNode, JsonNode> script) throws IOException {
+        this.script = script;
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", this::handle);
+        server.start();
+    }
+
+    /** Parses JSON that is written with single quotes. */
+    static JsonNode json(String text) {
+        return JSON.readTree(text.replace('\'', '"'));
+    }
+
+    URI url() {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            JsonNode request = JSON.readTree(exchange.getRequestBody());
+            lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
+            int code = status.getAsInt();
+            byte[] body = code != 200
+                    ? new byte[] {'<', 'p', '>'}
+                    : JSON.writeValueAsBytes(
+                            request.isArray()
+                                    ? request.valueStream()
+                                            .map(this::reply)
+                                            .toList()
+                                            .reversed()
+                                    : reply(request));
+            // Otherwise the headers and the body wait for each other's acknowledgement, 40 ms each time.
+            exchange.getResponseHeaders().set("Connection", "close");
+            exchange.sendResponseHeaders(code, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private JsonNode reply(JsonNode call) {
+        ObjectNode reply = JSON.createObjectNode().put("jsonrpc", "2.0").set("id", call.get("id"));
+        try {
+            reply.set("result", script.apply(call.get("method").stringValue(), call.get("params")));
+        } catch (RpcError e) {
+            reply.putObject("error").put("code", e.code).put("message", e.getMessage());
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,167 @@
+package tipfleet.protocol.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Hash;
+
+class ImportPlanTest {
+    /** Two blocks ahead, and room for four in all. */
+    private static final ImportPlan.Limits LIMITS = new ImportPlan.Limits(2, 4 * GrowingChain.BLOCK_BYTES);
+
+    private final GrowingChain chain = new GrowingChain(2);
+
+    @Test
+    void fetchesTheTipFirstAndThenOnlyAWindowAhead() {
+        BlockInfo tip = chain.serve(chain.add(null));
+        BlockInfo one = chain.add(tip);
+        BlockInfo two = chain.add(one);
+        chain.add(two);
+
+        assertThat(plan().fetch()).containsExactly(tip, one, two);
+    }
+
+    @Test
+    void blockIsHeldOnlyWithItsAncestorsAndItsRegisteredContent() {
+        BlockInfo first = chain.add(null);
+        BlockInfo second = chain.add(first);
+        BlockInfo otherContent = new BlockInfo(first.header(), first.sizeBytes(), new Hash(-1, 0, 0, 0));
+
+        ImportPlan plan = plan(otherContent, second);
+
+        assertThat(plan.holdings().newest()).isZero();
+        assertThat(plan.discard()).containsExactly(otherContent);
+        assertThat(plan(first, second).holdings().newest()).isEqualTo(2);
+    }
+
+    @Test
+    void forkDuringAHeldTipPushesOutTheDeadBranch() {
+        BlockInfo first = chain.add(null);
+        BlockInfo tip = chain.serve(chain.add(first));
+        BlockInfo dead = chain.add(tip);
+        BlockInfo newerDead = chain.add(dead);
+        BlockInfo rival = chain.add(tip);
+
+        ImportPlan plan = plan(first, tip, dead, newerDead);
+
+        assertThat(plan.fetch()).containsExactly(rival);
+        assertThat(plan.discard()).hasSize(1).isSubsetOf(dead, newerDead);
+    }
+
+    @Test
+    void firstSuccessorIsFetchedEvenOverBudget() {
+        BlockInfo tip = chain.serve(chain.add(null));
+        BlockInfo next = chain.add(tip);
+        chain.add(next);
+
+        ImportPlan plan = ImportPlan.of(chain.get(), stock(0, tip), new ImportPlan.Limits(16, 1));
+
+        assertThat(plan.fetch()).containsExactly(next);
+        assertThat(plan.discard()).isEmpty();
+    }
+
+    @Test
+    void abandonedTipIsKeptAndFetchedButIsNotNeededToHoldItsRival() {
+        BlockInfo first = chain.add(null);
+        BlockInfo abandoned = chain.serve(chain.add(first));
+        BlockInfo rival = chain.serve(chain.add(first));
+
+        ImportPlan without = plan(first, rival);
+
+        assertThat(without.fetch()).containsExactly(abandoned);
+        assertThat(without.holdings().holdsTip(chain.get().tipOrder())).isTrue();
+        assertThat(without.holdings().complete()).isFalse();
+        assertThat(plan(first, rival, abandoned).holdings().complete()).isTrue();
+    }
+
+    @Test
+    void replicaThatHasNotHeardTheChainDiscardsNothing() {
+        BlockInfo served = chain.add(null);
+
+        assertThat(ImportPlan.of(Chain.EMPTY, stock(0, served), LIMITS).discard())
+                .isEmpty();
+    }
+
+    @Test
+    void replicaFarBehindReadsAPeersLogAndReplaysItInWindows() {
+        List<Settled> log = new ArrayList<>();
+        BlockInfo block = null;
+        for (int i = 0; i < 100; i++) {
+            block = chain.serve(chain.add(block));
+            log.add(new Settled(i, block, false));
+        }
+        BlockInfo stored = log.getFirst().block();
+
+        ImportPlan behind = plan(stored);
+        ImportPlan informed = ImportPlan.of(
+                chain.get(), new Stock(0, log.subList(0, 50), Set.of(stored), List.of(), chain.get()), LIMITS);
+
+        assertThat(behind.logGap()).isTrue();
+        assertThat(behind.discard()).isEmpty();
+        assertThat(informed.logGap()).isFalse();
+        assertThat(informed.unapplied()).isEqualTo(log.subList(0, 98));
+        assertThat(informed.fetch())
+                .containsExactly(log.get(1).block(), log.get(2).block());
+        assertThat(informed.holdings()).isNull();
+    }
+
+    @Test
+    void importsWaitForABacklogOfMerges() {
+        List<BlockInfo> files = new ArrayList<>();
+        BlockInfo block = null;
+        for (int i = 0; i < 6; i++) {
+            block = chain.serve(chain.add(block));
+            files.add(block);
+        }
+        BlockInfo next = chain.add(block);
+
+        assertThat(plan(files.toArray(BlockInfo[]::new)).fetch()).isEmpty();
+        assertThat(ImportPlan.of(chain.get(), stock(4, files.get(4), files.get(5)), LIMITS)
+                        .fetch())
+                .containsExactly(next);
+    }
+
+    @Test
+    void onlyFetchingRunsAheadOfTheStoredChain() {
+        BlockInfo first = chain.serve(chain.add(null));
+        Chain stored = chain.get();
+        BlockInfo second = chain.add(first);
+        BlockInfo tip = chain.serve(chain.add(second));
+        BlockInfo next = chain.add(tip);
+        BlockInfo head = chain.add(next);
+
+        ImportPlan plan = ImportPlan.of(
+                chain.get(),
+                new Stock(0, List.of(), Set.of(first, second, tip, next), List.of(), stored),
+                ImportPlan.Limits.DEFAULT);
+
+        assertThat(plan.fetch()).containsExactly(head);
+        assertThat(plan.holdings().newest()).isEqualTo(chain.get().tipOrder());
+        assertThat(plan.unapplied()).hasSize(1);
+        assertThat(plan.applicable()).isEmpty();
+    }
+
+    @Test
+    void aBlockThatTheStoredChainServedIsNotDiscarded() {
+        BlockInfo served = chain.serve(chain.add(null));
+        Chain lostIt = Chain.EMPTY.apply(new ChainEvent.BlockRegistered(chain.block(10, served.parent()), 2));
+
+        assertThat(ImportPlan.of(lostIt, stock(0, served), LIMITS).discard()).isEmpty();
+    }
+
+    private ImportPlan plan(BlockInfo... files) {
+        return ImportPlan.of(chain.get(), stock(0, files), LIMITS);
+    }
+
+    private Stock stock(long applied, BlockInfo... files) {
+        return new Stock(applied, List.of(), Set.of(files), List.of(), chain.get());
+    }
+}

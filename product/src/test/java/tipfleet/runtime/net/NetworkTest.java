@@ -1,0 +1,175 @@
+package tipfleet.runtime.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Resources;
+import tipfleet.runtime.os.SetupException;
+
+class NetworkTest {
+    sealed interface Note {}
+
+    sealed interface Nested extends Note {}
+
+    record Empty() implements Nested {}
+
+    record Full(Hash hash, Endpoint endpoint, List<Note> notes) implements Note {
+        @SuppressWarnings("UnusedMethod") // It looks like a getter, and must not be encoded.
+        public boolean isDerived() {
+            return notes.get(notes.size()) == null;
+        }
+    }
+
+    private static final Service<Note, Note> ECHO = Service.of("echo/1", Note.class, Note.class, 1 << 16);
+    private static final Note NOTE = new Full(new Hash(1, 2, 3, -4), new Endpoint("::1", 5), List.of(new Empty()));
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private final EventLoopGroup loops = Transport.eventLoops("test", 1);
+    private final Resources open = new Resources();
+    private final BlockingQueue<Note> echoed = new LinkedBlockingQueue<>();
+    private final Credentials plain = Credentials.generate();
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stop() {
+        open.close();
+        Transport.stop(loops);
+    }
+
+    @Test
+    void aLinkCarriesRecordsAndComesBackAfterItsListenerDoes() throws Exception {
+        Listener first = listen(plain, 0);
+        dial(plain, first.endpoint());
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+
+        first.close();
+        listen(plain, first.endpoint().port());
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+    }
+
+    @Test
+    void onlyTheRightSecretAndCertificateGetALink() throws Exception {
+        Credentials certified = certified("ours");
+        Endpoint server = listen(certified, 0).endpoint();
+        dial(plain, server);
+        dial(certified("theirs"), server);
+        dial(new Credentials(plain.cluster(), "a secret of another cluster", certified.tls()), server);
+        assertThat(echoed.poll(2, TimeUnit.SECONDS)).isNull();
+
+        dial(certified, server);
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+    }
+
+    @Test
+    void randomBytesAreRefusedAndTheListenerCarriesOn() throws Exception {
+        Endpoint server = listen(plain, 0).endpoint();
+        Random random = new Random(1);
+        for (int i = 0; i < 50; i++) {
+            byte[] noise = new byte[64];
+            random.nextBytes(noise);
+            try (Socket socket = new Socket(server.host(), server.port())) {
+                socket.getOutputStream().write(noise);
+                byte[] reply = socket.getInputStream().readAllBytes();
+                assertThat(reply[20]).as("the verdict").isNotZero();
+            }
+        }
+        dial(plain, server);
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+    }
+
+    @Test
+    void aNodeWithoutCertificatesStaysOnLoopback() {
+        assertThatThrownBy(() -> new Network(plain, "0.0.0.0", "localhost"))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("needs certificates");
+    }
+
+    @Test
+    void aBusyPortIsNamed() {
+        int port = listen(plain, 0).endpoint().port();
+        assertThatThrownBy(() -> listen(plain, port))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining(":" + port);
+    }
+
+    @Test
+    void anInternalApiNeedsTheTokenAndACertificate() throws Exception {
+        Credentials certified = certified("ours");
+        Endpoint server = open.add(ApiServer.bindInternal(Network.loopback(certified), 0))
+                .route("GET", "/v1/hashes/*", call -> call.respondJson(200, call.segment(2, Hash::parse)))
+                .start()
+                .endpoint();
+        Hash hash = new Hash(9, 9, 9, 9);
+
+        assertThat(get(certified, server, "/v1/hashes/" + hash)).isEqualTo(hash);
+        assertThatThrownBy(() -> get(certified, server, "/v1/hashes/0x12"))
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.status()).isEqualTo(400));
+        assertThatThrownBy(() -> get(new Credentials("c", "wrong", certified.tls()), server, "/v1/hashes/" + hash))
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.status()).isEqualTo(401));
+        assertThatThrownBy(() -> get(certified("theirs"), server, "/v1/hashes/" + hash))
+                .isInstanceOf(IOException.class);
+    }
+
+    private Hash get(Credentials credentials, Endpoint server, String path) throws Exception {
+        ApiClient client = open.add(new ApiClient(credentials));
+        return client.get(client.uri(server, path), Hash.class, PATIENCE);
+    }
+
+    private Credentials certified(String authority) throws Exception {
+        Path directory = folder.resolve(authority);
+        plain.save(directory);
+        Certificates.authority(directory, authority).issue("127.0.0.1", directory);
+        return Credentials.load(directory);
+    }
+
+    private Listener listen(Credentials credentials, int port) {
+        LinkHandler<Note, Note> echo = new Quiet() {
+            @Override
+            public void received(Link<Note> link, Note note) {
+                link.send(note);
+            }
+        };
+        return open.add(Network.loopback(credentials).listen(loops, port, List.of(ECHO.handledBy(echo))));
+    }
+
+    private void dial(Credentials credentials, Endpoint server) {
+        open.add(Network.loopback(credentials).dial(loops, server, ECHO, new Quiet() {
+            @Override
+            public void opened(Link<Note> link) {
+                link.send(NOTE);
+            }
+
+            @Override
+            public void received(Link<Note> link, Note note) {
+                echoed.add(note);
+            }
+        }));
+    }
+
+    private abstract static class Quiet implements LinkHandler<Note, Note> {
+        @Override
+        public void opened(Link<Note> link) {}
+
+        @Override
+        public void closed(Link<Note> link) {}
+    }
+}

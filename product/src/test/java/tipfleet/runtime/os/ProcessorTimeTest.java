@@ -1,0 +1,24 @@
+package tipfleet.runtime.os;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class ProcessorTimeTest {
+    @Test
+    void theStolenShareLeavesOutTheColumnsForGuests() {
+        ProcessorTime earlier = ProcessorTime.parse("cpu  100 10 50 800 5 0 20 15 40 0");
+        ProcessorTime later = ProcessorTime.parse("cpu  104 10 52 801 5 0 20 18 44 0");
+
+        assertThat(later.stolenShareSince(earlier)).isEqualTo(0.3);
+        assertThat(later.stolenShareSince(later)).isZero();
+    }
+
+    @Test
+    void thisMachineHasRun() throws IOException {
+        ProcessorTime now = ProcessorTime.now();
+
+        assertThat(now.totalTicks()).isGreaterThan(now.stolenTicks());
+    }
+}

@@ -1,0 +1,59 @@
+package tipfleet.serving.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class HedgingTest {
+    private final Hedging hedging = new Hedging();
+    private final SplittableRandom random = new SplittableRandom(7);
+
+    @Test
+    void stallsInAFifthOfTheAnswersHardlyMoveTheDelay() {
+        for (int i = 0; i < 10_000; i++) {
+            hedging.answered(i % 5 == 0 ? 30_000 : random.nextLong(1_400, 1_800));
+        }
+
+        assertThat(hedging.delayMicros()).isCloseTo(Hedging.MEDIANS_UNTIL_LATE * 1_650L, withinPercentage(5));
+    }
+
+    @Test
+    void delayFollowsTheQueuesUpAndDownAgain() {
+        for (int i = 0; i < 5_000; i++) {
+            hedging.answered(100_000);
+        }
+        assertThat(hedging.delayMicros()).isGreaterThan(100_000);
+
+        for (int i = 0; i < 5_000; i++) {
+            hedging.answered(100);
+        }
+        assertThat(hedging.delayMicros()).isEqualTo(Hedging.SHORTEST_DELAY_MICROS);
+    }
+
+    @Test
+    void whenEverythingIsLateHedgesAddOnlyTheirShare() {
+        int requests = 100_000;
+        int hedges = 0;
+        for (int i = 0; i < requests; i++) {
+            hedging.earn();
+            hedges += hedging.tryHedge() ? 1 : 0;
+        }
+
+        assertThat(hedges).isCloseTo(requests / Hedging.REQUESTS_FOR_A_HEDGE, withinPercentage(1));
+    }
+
+    @Test
+    void aLongCalmSavesUpOnlySoMany() {
+        for (int i = 0; i < 1_000_000; i++) {
+            hedging.earn();
+        }
+
+        int hedges = 0;
+        while (hedging.tryHedge()) {
+            hedges++;
+        }
+        assertThat(hedges).isEqualTo(Hedging.MAX_SAVED_HEDGES);
+    }
+}

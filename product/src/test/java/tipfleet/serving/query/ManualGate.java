@@ -1,0 +1,80 @@
+package tipfleet.serving.query;
+
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.storage.store.DamagedDataException;
+
+/** A gate that the test operates. */
+final class ManualGate implements TipGate {
+    static final Refused CUT_OFF = new Refused("coordinator_unreachable", "cut \"off\"");
+
+    enum Mode {
+        LEASE,
+        CONFIRM,
+        /** Each call waits for {@link #nextCall}. */
+        HOLD,
+        REFUSE
+    }
+
+    final List<DamagedDataException> damage = new CopyOnWriteArrayList<>();
+    final BlockingQueue<Consumer<Admission>> held = new LinkedBlockingQueue<>();
+    volatile Mode mode = Mode.LEASE;
+
+    private final List<ListSnapshot> snapshots = new CopyOnWriteArrayList<>();
+    private volatile Admitted current;
+
+    ListSnapshot moveTo(Block... chain) {
+        ListSnapshot snapshot = new ListSnapshot(List.of(chain));
+        snapshots.add(snapshot);
+        BlockInfo block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
+        current = new Admitted(new Tip(snapshots.size(), block, chain[0].height()), snapshot);
+        return snapshot;
+    }
+
+    Admitted pin() {
+        Admitted admitted = current;
+        admitted.snapshot().tryRetain();
+        return admitted;
+    }
+
+    int pins() {
+        return snapshots.stream()
+                .mapToInt(snapshot -> Math.abs(snapshot.pins.get()))
+                .sum();
+    }
+
+    Consumer<Admission> nextCall() throws InterruptedException {
+        return held.poll(30, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public Admitted tryAdmit() {
+        return mode == Mode.LEASE ? pin() : null;
+    }
+
+    @Override
+    public void admit(Consumer<Admission> callback) {
+        switch (mode) {
+            case LEASE, CONFIRM -> callback.accept(pin());
+            case HOLD -> held.add(callback);
+            case REFUSE -> callback.accept(CUT_OFF);
+        }
+    }
+
+    @Override
+    public boolean ready() {
+        return mode != Mode.REFUSE;
+    }
+
+    @Override
+    public void damaged(DamagedDataException cause) {
+        damage.add(cause);
+    }
+}

@@ -1,0 +1,165 @@
+package tipfleet.serving.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
+import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.relay.Relay;
+import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.Stores;
+
+/** A replica has two rival blocks. The rest of the fleet served one, and has forgotten the other. */
+class DroppedBlockTest {
+    private final Resources open = new Resources();
+    private final Network network = Network.loopback(Credentials.generate());
+    private final RandomBlocks names = new RandomBlocks(1, 8, 100);
+    private final Block first = names.block(10, Stores.ORIGIN, 5);
+
+    @TempDir
+    Path data;
+
+    private BlockStore store;
+    private BlockInfo served;
+    private BlockInfo dropped;
+
+    @BeforeEach
+    void fill() throws IOException {
+        store = open.add(Stores.open(data));
+        served = Stores.add(store, first);
+        dropped = Stores.add(store, names.block(10, Stores.ORIGIN, 5));
+    }
+
+    @AfterEach
+    void stop() {
+        open.close();
+    }
+
+    @Test
+    void aDamagedFileIsGivenUpOnlyIfTheFleetHasDroppedItsBlock() throws IOException {
+        for (BlockInfo block : new BlockInfo[] {served, dropped}) {
+            Stores.flipBit(store.path(block.hash()), 500);
+            store.suspect(block.hash());
+        }
+        GrowingChain chain = new GrowingChain(16);
+        chain.offer(served);
+        chain.serve(served);
+        AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
+
+        startImporter(progress).chainChanged(chain.get());
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().damagedBlocks() == 1);
+
+        assertThat(store.inventory().damaged()).containsExactly(served);
+        assertThat(store.path(served.hash())).exists();
+        assertThat(store.path(dropped.hash())).doesNotExist();
+    }
+
+    @Test
+    void aReplicaThatSettledABlockWhichTheFleetHasLostStepsOutAndKeepsItsFiles() throws IOException {
+        Stores.addAndSettle(store, first, false);
+        GrowingChain anotherWay = new GrowingChain(1);
+        anotherWay.offer(dropped);
+        anotherWay.serve(anotherWay.add(dropped, 2));
+        AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
+
+        startImporter(progress).chainChanged(anotherWay.get());
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().trouble() != null);
+
+        assertThat(progress.get().trouble()).contains("history that the coordinator has lost");
+        assertThat(progress.get().holdings()).isNull();
+        assertThat(store.path(served.hash())).exists();
+    }
+
+    @Test
+    void aDamagedTipIsNotReportedAsHeld() throws IOException {
+        Stores.flipBit(store.path(served.hash()), 500);
+        store.suspect(served.hash());
+        GrowingChain chain = new GrowingChain(16);
+        chain.offer(served);
+        chain.serve(served);
+        AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
+
+        startImporter(progress).chainChanged(chain.get());
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().chain().tip() != null);
+
+        assertThat(progress.get().holdings().holdsTip(chain.get().tipOrder())).isFalse();
+    }
+
+    @Test
+    void nothingIsHeldUntilTheSettledLogHasBeenReplayed() throws IOException {
+        BlockInfo tip = Stores.add(store, names.child(first, 5));
+        Stores.addAndSettle(store, first, false);
+        store.close();
+        store = open.add(BlockStore.open(data, Stores.TINY, () -> {}));
+        assertThat(store.inventory().recovering()).isTrue();
+        GrowingChain chain = new GrowingChain(1);
+        chain.offer(served);
+        chain.offer(tip);
+        chain.serve(tip);
+        AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
+
+        // Not started, so its merger replays nothing.
+        importer(progress).chainChanged(chain.get());
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().chain().tip() != null);
+
+        assertThat(progress.get().holdings()).isNull();
+    }
+
+    @Test
+    void aReplicaThatIsCatchingUpVouchesOnlyForSettledBlocks() throws Exception {
+        Stores.addAndSettle(store, first, false);
+        ApiServer server = open.add(ApiServer.bind(network, 0));
+        PeerApi.addStoreRoutes(server, store, () -> false);
+        server.start();
+
+        assertThat(ask(server, served)).isEqualTo(served);
+        assertThatThrownBy(() -> ask(server, dropped))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo("catching_up"));
+    }
+
+    private BlockInfo ask(ApiServer server, BlockInfo block) throws IOException, InterruptedException {
+        try (ApiClient api = network.apiClient()) {
+            return api.get(
+                    api.uri(server.endpoint(), "/v1/stored/" + block.hash()), BlockInfo.class, Duration.ofMinutes(1));
+        }
+    }
+
+    private Importer startImporter(AtomicReference<Importer.Progress> progress) throws IOException {
+        Importer importer = importer(progress);
+        importer.start();
+        return importer;
+    }
+
+    private Importer importer(AtomicReference<Importer.Progress> progress) throws IOException {
+        EventLoopGroup loops = Transport.eventLoops("test-relay", 1);
+        open.add(() -> Transport.stop(loops));
+        Relay relay =
+                open.add(Relay.start(network, 0, loops.next(), new FetcherTest.NoFiles(), new PrometheusRegistry()));
+        ChainFile chainFile = open.add(new ChainFile(data.resolve("chain"), store, () -> {}));
+        return open.add(new Importer(
+                store, chainFile, relay, network, new Stalls(null), ImportPlan.Limits.DEFAULT, progress::set));
+    }
+}

@@ -1,0 +1,129 @@
+package tipfleet.serving.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
+import tipfleet.storage.blockfile.ChunkDigests;
+import tipfleet.storage.relay.BlockFiles;
+import tipfleet.storage.relay.Relay;
+import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.Stores;
+
+class FetcherTest {
+    private final Resources open = new Resources();
+    private final Stalls stalls = new Stalls(null);
+    private final Queue<Runnable> importer = new ConcurrentLinkedQueue<>();
+    private Relay source;
+    private Relay relay;
+    private BlockStore store;
+    private Fetcher fetcher;
+    private long nowNanos;
+
+    @BeforeEach
+    void start(@TempDir Path data) throws IOException {
+        EventLoopGroup loops = Transport.eventLoops("test-relay", 1);
+        open.add(() -> Transport.stop(loops));
+        Network network = Network.loopback(Credentials.generate());
+        source = open.add(Relay.start(network, 0, loops.next(), new NoFiles(), new PrometheusRegistry()));
+        relay = open.add(Relay.start(network, 0, loops.next(), new NoFiles(), new PrometheusRegistry()));
+        store = open.add(Stores.open(data));
+        fetcher = new Fetcher(store, relay, stalls, importer::add, () -> nowNanos);
+    }
+
+    @AfterEach
+    void stop() {
+        fetcher.stop().close();
+        open.close();
+    }
+
+    @Test
+    void blocksThatNobodyHasDoNotKeepAReplicaFromCatchingUp() {
+        List<BlockInfo> wanted = new ArrayList<>(LongStream.range(0, 2 * Fetcher.MOST_OLD_BLOCKS)
+                .mapToObj(FetcherTest::block)
+                .toList());
+        for (int turn = 0; turn < wanted.size(); turn++) {
+            takeTurn(wanted);
+        }
+        assertThat(wanted).filteredOn(fetcher::overdue).hasSize(Fetcher.MOST_OLD_BLOCKS);
+
+        wanted.addFirst(block(1000));
+        takeTurn(wanted);
+
+        assertThat(fetcher.overdue(block(1000)))
+                .as("peers have been asked for it")
+                .isTrue();
+    }
+
+    @Test
+    void blocksThatAForkTakesAwayLeaveNoFilesBehindAStuckDisk(@TempDir Path feed) throws IOException {
+        List<BlockInfo> blocks = new ArrayList<>();
+        List<Path> staged = new ArrayList<>();
+        for (int height = 0; height < 5; height++) {
+            byte[] bytes = {(byte) height};
+            ChunkDigests digests = ChunkDigests.of(ByteBuffer.wrap(bytes));
+            BlockInfo block = new BlockInfo(block(height).header(), bytes.length, digests.root());
+            source.seed(block, digests, Files.write(feed.resolve("block-" + height), bytes), () -> true);
+            blocks.add(block);
+            staged.add(store.stagingPath(block));
+        }
+        List<Peer> peers = List.of(new Peer("feed", source.endpoint(), source.endpoint()));
+        relay.sources(new Sources(peers, peers));
+        stalls.stallFor(Duration.ofDays(1));
+        fetcher.want(blocks, _ -> true);
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() ->
+                        assertThat(staged).allSatisfy(file -> assertThat(file).hasSize(1)));
+
+        fetcher.want(List.of(), _ -> true);
+        importer.forEach(Runnable::run);
+
+        assertThat(staged).allSatisfy(file -> assertThat(file).doesNotExist());
+        assertThat(fetcher.trouble()).isNull();
+    }
+
+    private void takeTurn(List<BlockInfo> wanted) {
+        fetcher.want(wanted, _ -> false);
+        nowNanos += Fetcher.TURN.toNanos() + 1;
+    }
+
+    private static BlockInfo block(long height) {
+        BlockHeader header = new BlockHeader(height, new Hash(1, 0, 0, height), new Hash(2, 0, 0, height), 0, 0);
+        return new BlockInfo(header, 1000, new Hash(height, 0, 0, 3));
+    }
+
+    record NoFiles() implements BlockFiles {
+        @Override
+        public Optional<Path> find(Hash block) {
+            return Optional.empty();
+        }
+
+        @Override
+        public void damaged(Hash block) {}
+    }
+}

@@ -1,0 +1,129 @@
+package tipfleet.serving.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.rpc.RpcFixture.ALICE;
+import static tipfleet.serving.rpc.RpcFixture.BOB;
+import static tipfleet.serving.rpc.RpcFixture.blockHash;
+import static tipfleet.serving.rpc.RpcFixture.json;
+import static tipfleet.serving.rpc.RpcFixture.payment;
+import static tipfleet.serving.rpc.RpcFixture.request;
+import static tipfleet.serving.rpc.RpcFixture.transactionHash;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tools.jackson.databind.JsonNode;
+
+class LogsTest {
+    /** Each log's data is its name. Heights 100 (0x64) to 102 (0x66). */
+    private final RpcFixture rpc = new RpcFixture()
+            .add("{}", List.of(withLogs(1, "{'address':'$A','topics':['$X','$Y'],'data':'0x01','logIndex':'0x0'}")))
+            .addEmpty(1)
+            .add(
+                    "{}",
+                    List.of(
+                            withLogs(2, "{'address':'$B','topics':['$X'],'data':'0x02'}"),
+                            withLogs(
+                                    3,
+                                    "{'address':'$A','topics':[],'data':'0x03'},"
+                                            + "{'address':'$B','topics':['$Y','$Y'],'data':'0x04'}")));
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'address':null                     | 0x01 0x02 0x03 0x04
+            'address':[],'topics':[]           | 0x01 0x02 0x03 0x04
+            'address':'$A'                     | 0x01 0x03
+            'address':['$A','$B'],'toBlock':'0x65' | 0x01
+            'topics':['$X']                    | 0x01 0x02
+            'topics':[['$X','$Y']]             | 0x01 0x02 0x04
+            'topics':[null,'$Y']               | 0x01 0x04
+            'topics':[[],[null,'$X']]          | 0x01 0x04
+            'address':'$B','topics':['$Y','$X'] | ""
+            """)
+    void filtersMatchAsTheSpecificationSays(String filter, String names) {
+        JsonNode logs = rpc.result("eth_getLogs", expand("{'fromBlock':'earliest'," + filter + "}"));
+
+        assertThat(logs.valueStream().map(log -> log.get("data").stringValue()).collect(Collectors.joining(" ")))
+                .isEqualTo(names);
+    }
+
+    @Test
+    void aLogPublishedInUpperCaseIsFound() {
+        rpc.add("{}", List.of(withLogs(4, "{'address':'" + ALICE.toString().toUpperCase(Locale.ROOT) + "'}")));
+
+        assertThat(rpc.result("eth_getLogs", expand("{'address':'$A'}"))).hasSize(1);
+    }
+
+    @Test
+    void aLogIsTheSameInItsReceipt() {
+        JsonNode logs = rpc.result("eth_getLogs", "{'blockHash':'" + blockHash(100) + "'}");
+
+        assertThat(logs).isEqualTo(json(expand("""
+            [{'blockHash':'%s','blockNumber':'0x64','blockTimestamp':'0xc8','transactionHash':'%s',
+              'transactionIndex':'0x0','logIndex':'0x0','removed':false,'address':'$A','topics':['$X','$Y'],'data':'0x01'}]
+            """.formatted(blockHash(100), transactionHash(1)))));
+        assertThat(rpc.result("eth_getTransactionReceipt", "'" + transactionHash(1) + "'")
+                        .get("logs"))
+                .isEqualTo(logs);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'fromBlock':'0x64','toBlock':'0x67'   | -32602
+            'fromBlock':'0x67'                    | -32602
+            'fromBlock':'0x66','toBlock':'0x65'   | -32602
+            'fromBlock':'0x64','blockHash':'$X'   | -32602
+            'topics':[null,null,null,null,null]   | -32602
+            'address':['$X']                      | -32602
+            'toBlock':'pending'                   | -32002
+            'blockHash':'$X'                      | -32000
+            'fromBlock':'0x63'                    | 4444
+            """)
+    void aSearchThatCannotBeWholeIsAnError(String filter, int code) {
+        assertThat(rpc.errorCode("eth_getLogs", expand("{" + filter + "}"))).isEqualTo(code);
+    }
+
+    @Test
+    void theRangeIsBoundedForACallAndForItsBatch() {
+        rpc.addEmpty(Methods.MAX_LOG_RANGE - 3);
+        String widest = request("eth_getLogs", "{'fromBlock':'0x64'}");
+
+        assertThat(rpc.reply("[" + String.join(",", Collections.nCopies(6, widest)) + "]"))
+                .map(reply -> reply.at("/error/code").intValue(0))
+                .containsExactly(0, 0, 0, 0, 0, -32003);
+        assertThat(rpc.addEmpty(1).errorCode("eth_getLogs", "{'fromBlock':'0x64'}"))
+                .isEqualTo(-32602);
+    }
+
+    @Test
+    void onlyBlocksThatMayHoldAMatchCountAgainstTheLimit() {
+        List<Transaction> many = LongStream.rangeClosed(0, ChainView.MAX_TRANSACTIONS_READ)
+                .mapToObj(i -> payment(i, ""))
+                .toList();
+        String oneBit = "0x" + "00".repeat(255) + "01";
+
+        rpc.add("", many).add("{'header':{'logsBloom':'" + oneBit + "'}}", many);
+
+        assertThat(rpc.result("eth_getLogs", expand("{'fromBlock':'0x64','address':'$A'}")))
+                .hasSize(2);
+        assertThat(rpc.errorCode("eth_getLogs", "{'fromBlock':'0x64'}")).isEqualTo(-32003);
+    }
+
+    private static Transaction withLogs(long number, String logs) {
+        return payment(number, expand("{'logs':[" + logs + "]}"));
+    }
+
+    private static String expand(String json) {
+        return json.replace("$A", ALICE.toString())
+                .replace("$B", BOB.toString())
+                .replace("$X", new Hash(0, 0, 0, 0xab).toString())
+                .replace("$Y", new Hash(0, 0, 0, 0xcd).toString());
+    }
+}

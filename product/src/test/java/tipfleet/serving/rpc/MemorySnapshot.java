@@ -1,0 +1,86 @@
+package tipfleet.serving.rpc;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.store.Snapshot;
+import tipfleet.storage.store.StoredTransaction;
+
+/** One chain of blocks, searched from end to end. It keeps the state of every height, as a real replica might. */
+record MemorySnapshot(List<Block> chain) implements Snapshot {
+    @Override
+    public BlockHeader header() {
+        return chain.getLast().header();
+    }
+
+    @Override
+    public BlockHeader block(long height) {
+        return find(block -> block.height() == height);
+    }
+
+    @Override
+    public BlockHeader block(Hash hash) {
+        return find(block -> block.hash().equals(hash));
+    }
+
+    @Override
+    public Bytes ethereum(BlockHeader block) {
+        return whole(block).ethereum();
+    }
+
+    @Override
+    public void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = IntStream.range(firstIndex, block.transactionCount())
+                .limit(limit)
+                .mapToObj(i -> new StoredTransaction(
+                        block, i, whole(block).transactions().get(i)))
+                .allMatch(wantsMore);
+    }
+
+    @Override
+    public StoredTransaction transaction(Hash hash) {
+        return chain.reversed().stream()
+                .flatMap(block -> transactions(block.header(), 0, Integer.MAX_VALUE).stream())
+                .filter(stored -> stored.transaction().hash().equals(hash))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public Account account(Address address, long height) {
+        return chain.reversed().stream()
+                .filter(block -> block.height() <= height)
+                .flatMap(block -> block.accounts().stream())
+                .filter(account -> account.address().equals(address))
+                .findFirst()
+                .orElse(Account.unknown(address));
+    }
+
+    @Override
+    public void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        throw new UnsupportedOperationException("JSON-RPC reads no history");
+    }
+
+    @Override
+    public boolean tryRetain() {
+        return true;
+    }
+
+    @Override
+    public void close() {}
+
+    private Block whole(BlockHeader block) {
+        return chain.get((int) (block.height() - chain.getFirst().height()));
+    }
+
+    private BlockHeader find(Predicate<Block> test) {
+        return chain.stream().filter(test).map(Block::header).findFirst().orElse(null);
+    }
+}

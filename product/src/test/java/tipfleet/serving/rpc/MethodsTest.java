@@ -1,0 +1,162 @@
+package tipfleet.serving.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.rpc.RpcFixture.ALICE;
+import static tipfleet.serving.rpc.RpcFixture.BOB;
+import static tipfleet.serving.rpc.RpcFixture.blockHash;
+import static tipfleet.serving.rpc.RpcFixture.json;
+import static tipfleet.serving.rpc.RpcFixture.payment;
+import static tipfleet.serving.rpc.RpcFixture.transactionHash;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class MethodsTest {
+    /** Heights 100 (0x64) to 109 (0x6d); 105 (0x69) is final. */
+    private final RpcFixture rpc =
+            new RpcFixture().add("", List.of(payment(1, ""), payment(2, ""))).addEmpty(9);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            null                                      | 0x6d
+            'latest'                                  | 0x6d
+            '0x6C'                                    | 0x6c
+            'finalized'                               | 0x69
+            'safe'                                    | 0x69
+            {'blockNumber':'0x69'}                    | 0x69
+            'HASH'                                    | 0x6a
+            {'blockHash':'HASH','requireCanonical':true} | 0x6a
+            """)
+    void stateIsReadAtAnyBlockOfTheForkWindow(String block, String balance) {
+        String params =
+                "'" + ALICE + "'," + block.replace("HASH", blockHash(0x6a).toString());
+
+        assertThat(rpc.result("eth_getBalance", params).stringValue()).isEqualTo(balance);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'pending'                                 | -32002
+            '0x68'                                    | -32002
+            'earliest'                                | -32002
+            '0x6e'                                    | -32001
+            {'blockHash':'HASH'}                      | -32001
+            '0x63'                                    | 4444
+            {'blockHash':'HASH','blockNumber':'0x6d'} | -32602
+            '0x06d'                                   | -32602
+            '0xffffffffffffffff'                      | -32602
+            109                                       | -32602
+            """)
+    void stateThatIsNotKnownIsAnErrorAndNeverZero(String block, int code) {
+        String params = "'" + ALICE + "'," + block.replace("HASH", blockHash(7).toString());
+
+        assertThat(rpc.errorCode("eth_getBalance", params)).isEqualTo(code);
+        assertThat(rpc.errorCode("eth_getTransactionCount", params)).isEqualTo(code);
+    }
+
+    @Test
+    void noncesAndUnknownAccounts() {
+        assertThat(rpc.result("eth_getTransactionCount", "'" + ALICE + "'").stringValue())
+                .isEqualTo("0x9");
+        assertThat(rpc.result("eth_getBalance", "'" + BOB + "','latest'").stringValue())
+                .isEqualTo("0x0");
+    }
+
+    @Test
+    void whatIsNotOnTheTipsChainIsNull() {
+        String unknown = "'" + blockHash(7) + "'";
+
+        assertThat(List.of(
+                        rpc.result("eth_getBlockByNumber", "'0x6e',false"),
+                        rpc.result("eth_getBlockByHash", unknown + ",true"),
+                        rpc.result("eth_getBlockReceipts", unknown),
+                        rpc.result("eth_getTransactionByHash", unknown),
+                        rpc.result("eth_getTransactionReceipt", unknown)))
+                .allMatch(JsonNode::isNull);
+    }
+
+    @Test
+    void aPlainBlockHasEveryFieldThatTheSpecificationRequires() {
+        JsonNode block = rpc.result("eth_getBlockByNumber", "'earliest',false");
+
+        assertThat(block.propertyNames())
+                .contains(("hash parentHash sha3Uncles miner stateRoot transactionsRoot receiptsRoot logsBloom number"
+                                + " gasLimit gasUsed timestamp extraData mixHash nonce size transactions uncles")
+                        .split(" ", -1));
+        assertThat(block.get("number").stringValue()).isEqualTo("0x64");
+        assertThat(block.get("transactions"))
+                .isEqualTo(json("['%s','%s']".formatted(transactionHash(1), transactionHash(2))));
+    }
+
+    @Test
+    void aPlainReceiptMultipliesOutToThePublishedFee() {
+        JsonNode receipt = rpc.result("eth_getTransactionReceipt", "'" + transactionHash(2) + "'");
+
+        assertThat(receipt)
+                .isEqualTo(json("""
+            {'blockHash':'%s','blockNumber':'0x64','transactionIndex':'0x1','transactionHash':'%s',
+             'from':'%s','to':'%s','status':'0x1','type':'0x0','gasUsed':'0x1','effectiveGasPrice':'0x15',
+             'cumulativeGasUsed':'0x2','contractAddress':null,'logsBloom':'%s','logs':[]}
+            """.formatted(blockHash(100), transactionHash(2), ALICE, BOB, LogsBloom.EMPTY)));
+        assertThat(rpc.result("eth_getBlockReceipts", "'0x64'").get(1)).isEqualTo(receipt);
+    }
+
+    @Test
+    void publishedExtrasAreShownButCannotContradictTheLedger() {
+        rpc.add(
+                "{'header':{'gasUsed':'0x5208','number':'0x1'}}",
+                List.of(payment(3, "{'transaction':{'gas':'0x5208','value':'0x1'},'receipt':{'status':'0x0'}}")));
+
+        JsonNode block = rpc.result("eth_getBlockByHash", "'" + blockHash(110) + "',true");
+
+        assertThat(block.get("gasUsed").stringValue()).isEqualTo("0x5208");
+        assertThat(block.get("number").stringValue()).isEqualTo("0x6e");
+        assertThat(block.at("/transactions/0/gas").stringValue()).isEqualTo("0x5208");
+        assertThat(block.at("/transactions/0/value").stringValue()).isEqualTo("0x5dc");
+        assertThat(block.at("/transactions/0"))
+                .isEqualTo(rpc.result("eth_getTransactionByHash", "'" + transactionHash(3) + "'"));
+        assertThat(rpc.result("eth_getBlockReceipts", "'latest'")
+                        .at("/0/status")
+                        .stringValue())
+                .isEqualTo("0x1");
+    }
+
+    @Test
+    void theChainIdIsTheTips() {
+        assertThat(rpc.result("eth_chainId", "").stringValue()).isEqualTo("0x539");
+
+        rpc.add("{'chainId':'0x7a69'}", List.of());
+        assertThat(rpc.result("eth_chainId", "").stringValue()).isEqualTo("0x7a69");
+        assertThat(rpc.result("net_version", "").stringValue()).isEqualTo("31337");
+
+        rpc.add("{'chainId':1}", List.of());
+        assertThat(rpc.errorCode("eth_chainId", "")).isEqualTo(-32002);
+    }
+
+    @Test
+    void theForkWindowDoesNotPassForEthereumsFinality() {
+        rpc.add("{'chainId':'0x1'}", List.of());
+
+        assertThat(rpc.errorCode("eth_getBlockByNumber", "'finalized',false")).isEqualTo(-39001);
+    }
+
+    @Test
+    void nothingIsFinalWhileTheChainIsShorterThanTheWindow() {
+        assertThat(new RpcFixture().addEmpty(2).errorCode("eth_getBlockByNumber", "'safe',false"))
+                .isEqualTo(-39001);
+    }
+
+    @Test
+    void aHugeBlockIsListedByHashOnly() {
+        rpc.add("", LongStream.range(10, 60_010).mapToObj(i -> payment(i, "")).toList());
+
+        assertThat(rpc.result("eth_getBlockByNumber", "'latest',false").get("transactions"))
+                .hasSize(60_000);
+        assertThat(rpc.errorCode("eth_getBlockByNumber", "'latest',true")).isEqualTo(-32003);
+        assertThat(rpc.errorCode("eth_getBlockReceipts", "'latest'")).isEqualTo(-32003);
+    }
+}

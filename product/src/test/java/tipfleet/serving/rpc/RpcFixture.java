@@ -1,0 +1,112 @@
+package tipfleet.serving.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.serving.query.RpcHandler.Reply;
+import tipfleet.serving.query.TipGate.Admitted;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A chain from height 100 behind a {@link JsonRpc}. After block {@code h}, Alice has a balance of {@code h}. */
+final class RpcFixture {
+    static final long FIRST = 100;
+    static final int WINDOW = 4;
+    static final Address ALICE = new Address(0, 0, 0xa11ce);
+    static final Address BOB = new Address(0, 0, 0xb0b);
+    static final JsonMapper JSON = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+
+    private final List<Block> chain = new ArrayList<>();
+
+    static Hash blockHash(long height) {
+        return new Hash(0xb, 0, 0, height);
+    }
+
+    static Hash transactionHash(long number) {
+        return new Hash(0x7, 0, 0, number);
+    }
+
+    /** Alice pays Bob 1,500 for a fee of 21. */
+    static Transaction payment(long number, String member) {
+        return new Transaction(
+                transactionHash(number),
+                ALICE,
+                BOB,
+                Amount.of(1500),
+                Amount.of(21),
+                3,
+                true,
+                Bytes.EMPTY,
+                bytes(member));
+    }
+
+    /** Here and in the other methods, JSON is written with single quotes. */
+    static JsonNode json(String text) {
+        return JSON.readTree(text.replace('\'', '"'));
+    }
+
+    static String request(String method, String params) {
+        return "{'jsonrpc':'2.0','id':1,'method':'" + method + "','params':[" + params + "]}";
+    }
+
+    RpcFixture add(String member, List<Transaction> transactions) {
+        long height = FIRST + chain.size();
+        List<Account> accounts = List.of(new Account(ALICE, Amount.of(height), chain.size()));
+        chain.add(new Block(
+                height, blockHash(height), blockHash(height - 1), 2 * height, transactions, accounts, bytes(member)));
+        return this;
+    }
+
+    RpcFixture addEmpty(int count) {
+        for (int i = 0; i < count; i++) {
+            add("", List.of());
+        }
+        return this;
+    }
+
+    Reply post(byte[] body) {
+        // JSON-RPC reads only the final height from the tip; the block is the snapshot's.
+        Tip tip = new Tip(1, null, chain.getLast().height() - WINDOW);
+        return new JsonRpc().answer(body, new Admitted(tip, new MemorySnapshot(chain)));
+    }
+
+    Reply post(String body) {
+        return post(bytes(body).array());
+    }
+
+    JsonNode reply(String body) {
+        return JSON.readTree(post(body).body());
+    }
+
+    JsonNode result(String method, String params) {
+        JsonNode reply = reply(request(method, params));
+        if (!reply.has("result")) {
+            throw new AssertionError("no result in " + reply);
+        }
+        return reply.get("result");
+    }
+
+    int errorCode(String method, String params) {
+        JsonNode reply = reply(request(method, params));
+        if (reply.has("result")) {
+            throw new AssertionError("a result in " + reply);
+        }
+        return reply.at("/error/code").intValue();
+    }
+
+    static Bytes bytes(String json) {
+        return Bytes.wrap(json.replace('\'', '"').getBytes(UTF_8));
+    }
+}

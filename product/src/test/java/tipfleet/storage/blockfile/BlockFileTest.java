@@ -1,0 +1,212 @@
+package tipfleet.storage.blockfile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.runtime.os.SetupException;
+
+class BlockFileTest {
+    private static final Hash PARENT = new Hash(1, 2, 3, 4);
+
+    @TempDir
+    Path folder;
+
+    @Property(tries = 60, seed = "1")
+    void aBlockComesBackAsItWasPublished(@ForAll long seed, @ForAll @IntRange(max = 300) int size) throws IOException {
+        Block block = new RandomBlocks(seed, 200, 300).block(5, PARENT, size);
+        Path file = Files.createTempFile("block", null);
+        try {
+            assertThat(roundTrip(block, file)).isEqualTo(block);
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    /** Registered digests outlive releases: a block posted again must encode to the bytes that it had before. */
+    @Test
+    void theBytesOfVersionOneNeverChange() {
+        assertThat(EncodedBlock.of(new RandomBlocks(1, 100, 200).block(5, PARENT, 150))
+                        .info()
+                        .digest())
+                .hasToString("0x32cf66ebcded16b19947ac4ba7e7b36f465ee37c5aba12895bfa3b54329490d6");
+    }
+
+    @Test
+    void theLargestIndexForItsSizeFits() throws IOException {
+        Amount most = Amount.of(BigInteger.ONE.shiftLeft(256).subtract(BigInteger.ONE));
+        for (Amount balance : List.of(Amount.ZERO, most)) {
+            List<Account> accounts = IntStream.range(0, 40_000)
+                    .mapToObj(i -> new Account(new Address(0, 0, i), balance, 0))
+                    .toList();
+            Block onlyAccounts = new Block(1, new Hash(0, 0, 0, 1), PARENT, 0, List.of(), accounts, Bytes.EMPTY);
+            assertThat(roundTrip(onlyAccounts, folder.resolve("accounts"))).isEqualTo(onlyAccounts);
+        }
+        Block strangers = paymentsBetweenStrangers(40_000);
+        assertThat(roundTrip(strangers, folder.resolve("payments"))).isEqualTo(strangers);
+    }
+
+    @Test
+    void namesThatAreCountersAreFoundWithOneReadAndMissedWithAlmostNone() throws IOException {
+        int count = 20_000;
+        EncodedBlock encoded = EncodedBlock.of(paymentsBetweenStrangers(count));
+        List<Long> reads = new ArrayList<>();
+        BlockIndex index = new BlockFile(encoded.info(), (position, into) -> {
+                    reads.add(position);
+                    encoded.bytes().get((int) position, into);
+                })
+                .loadIndex();
+
+        reads.clear();
+        for (int i = 0; i < count; i++) {
+            assertThat(index.transactions().get(Key.of(new Hash(0, 0, 0, i)))).isNotNull();
+        }
+        assertThat(reads).hasSize(count);
+
+        reads.clear();
+        for (int i = count; i < 2 * count; i++) {
+            assertThat(index.transactions().get(Key.of(new Hash(0, 0, 0, i)))).isNull();
+        }
+        assertThat(reads).hasSizeLessThan(count / 100);
+    }
+
+    @Test
+    void everyByteOfTheFileIsUnderAChecksum() throws IOException {
+        EncodedBlock encoded = EncodedBlock.of(new RandomBlocks(3, 6, 8).block(5, PARENT, 8));
+        byte[] bytes = new byte[(int) encoded.info().sizeBytes()];
+        encoded.bytes().get(bytes);
+        BlockFile file = new BlockFile(
+                encoded.info(), (position, into) -> ByteBuffer.wrap(bytes).get((int) position, into));
+
+        for (int at = 0; at < bytes.length; at++) {
+            bytes[at] ^= (byte) (1 << (at % 8));
+            assertThatThrownBy(() -> readEverything(file), "byte %d", at).isInstanceOf(DamagedFileException.class);
+            bytes[at] ^= (byte) (1 << (at % 8));
+        }
+        readEverything(file);
+    }
+
+    @Test
+    void aPageOfHugeTransactionsIsReadOnlyAsFarAsItIsWanted() throws IOException {
+        int dataBytes = 1 << 20;
+        List<Transaction> huge = IntStream.range(0, 10)
+                .mapToObj(i -> {
+                    byte[] data = new byte[i % 2 == 0 ? dataBytes : 10];
+                    new Random(i).nextBytes(data);
+                    return payment(i, Bytes.wrap(data));
+                })
+                .toList();
+        EncodedBlock encoded =
+                EncodedBlock.of(new Block(1, new Hash(0, 0, 0, 1), PARENT, 0, huge, List.of(), Bytes.EMPTY));
+        List<Integer> reads = new ArrayList<>();
+        BlockFile file = new BlockFile(encoded.info(), (position, into) -> {
+            reads.add(into.length);
+            encoded.bytes().get((int) position, into);
+        });
+
+        List<Transaction> page = new ArrayList<>();
+        file.transactions(1, 100, (_, _, transaction) -> transaction, each -> page.add(each) && page.size() < 3);
+
+        assertThat(page).isEqualTo(huge.subList(1, 4));
+        assertThat(reads.stream().mapToInt(Integer::intValue).sum()).isLessThan(2 * dataBytes);
+        assertThat(file.decode().transactions()).isEqualTo(huge);
+    }
+
+    @Test
+    void aFileOfALaterVersionIsNotTakenForADamagedOne() throws IOException {
+        EncodedBlock encoded = EncodedBlock.of(paymentsBetweenStrangers(1));
+        ByteBuffer later = ByteBuffer.allocate(Layout.FRAME_BYTES);
+        FrameWriter frames = new FrameWriter(later, encoded.info().hash());
+        frames.begin().put(encoded.bytes().slice(Integer.BYTES, Layout.FRAME_BYTES - Frames.OVERHEAD));
+        later.putInt(2 * Integer.BYTES, 2);
+        frames.end();
+        Path file = Files.write(folder.resolve("later"), later.array());
+
+        assertThatThrownBy(() -> BlockFile.header(file, encoded.info().hash()))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("format 2");
+    }
+
+    @Test
+    void anotherBlocksFileIsNotMistakenForThisOne() {
+        Block block = paymentsBetweenStrangers(3);
+        Block twin = new Block(1, new Hash(9, 9, 9, 9), PARENT, 0, block.transactions(), List.of(), Bytes.EMPTY);
+        ByteBuffer twinsBytes = EncodedBlock.of(twin).bytes();
+        BlockFile file =
+                new BlockFile(EncodedBlock.of(block).info(), (position, into) -> twinsBytes.get((int) position, into));
+
+        assertThatThrownBy(() -> file.transactions(0, 1, (_, _, transaction) -> transaction, _ -> true))
+                .isInstanceOf(DamagedFileException.class);
+    }
+
+    @Test
+    void eachChunkIsCheckedAloneAgainstTheRegisteredDigest() throws IOException {
+        EncodedBlock encoded = EncodedBlock.of(paymentsBetweenStrangers(2_000));
+        Path file = folder.resolve("block");
+        encoded.writeTo(file);
+        ChunkDigests received = ChunkDigests.parse(ChunkDigests.of(file).toBytes());
+        int last = received.count() - 1;
+        ByteBuffer lastChunk = encoded.bytes().position(last * ChunkDigests.CHUNK_BYTES);
+
+        assertThat(received.root()).isEqualTo(encoded.info().digest());
+        assertThat(last).isPositive();
+        assertThat(received.matches(0, encoded.bytes().limit(ChunkDigests.CHUNK_BYTES)))
+                .isTrue();
+        assertThat(received.matches(last, lastChunk)).isTrue();
+        assertThat(received.matches(0, lastChunk)).isFalse();
+        assertThat(received.matches(last + 1, lastChunk)).isFalse();
+        assertThat(received.matches(last, lastChunk.limit(lastChunk.limit() - 1)))
+                .isFalse();
+    }
+
+    private static void readEverything(BlockFile file) throws IOException {
+        file.decode();
+        for (Table table : List.of(file.loadIndex().history(), file.loadIndex().transactions())) {
+            for (Table.Cursor entry = table.cursor(); entry.next(); ) {
+                assertThat(entry.name().hasRemaining()).isTrue();
+            }
+        }
+    }
+
+    private static Block roundTrip(Block block, Path file) throws IOException {
+        EncodedBlock encoded = EncodedBlock.of(block);
+        encoded.writeTo(file);
+        BlockFile.verify(file, encoded.info());
+        assertThat(BlockFile.describe(file, block.hash(), encoded.info().digest()))
+                .isEqualTo(encoded.info());
+        return BlockFile.decode(file, encoded.info());
+    }
+
+    private static Transaction payment(int number, Bytes data) {
+        Address from = new Address(0, 0, 2 * number);
+        Address to = new Address(0, 0, 2 * number + 1);
+        return new Transaction(
+                new Hash(0, 0, 0, number), from, to, Amount.ZERO, Amount.ZERO, 0, true, data, Bytes.EMPTY);
+    }
+
+    private static Block paymentsBetweenStrangers(int count) {
+        List<Transaction> payments =
+                IntStream.range(0, count).mapToObj(i -> payment(i, Bytes.EMPTY)).toList();
+        return new Block(1, new Hash(0, 0, 0, 1), PARENT, 0, payments, List.of(), Bytes.EMPTY);
+    }
+}

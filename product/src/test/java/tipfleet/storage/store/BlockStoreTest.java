@@ -1,0 +1,294 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.blockfile.Key;
+import tipfleet.storage.blockfile.RandomBlocks;
+
+class BlockStoreTest {
+    private final RandomBlocks names = new RandomBlocks(1, 8, 100);
+    private final Block first = names.block(10, Stores.ORIGIN, 5);
+    private final Block second = names.child(first, 5);
+
+    @TempDir
+    Path data;
+
+    private BlockStore store;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = Stores.open(data);
+    }
+
+    @AfterEach
+    void close() {
+        store.close();
+    }
+
+    @Test
+    void readersSeeTheModelWhileBlocksSettleUnderThem() throws Exception {
+        List<Block> chain = new ArrayList<>(List.of(first));
+        while (chain.size() < 120) {
+            chain.add(names.child(chain.getLast(), chain.size() % 5 == 0 ? 60 : 3));
+        }
+        AtomicInteger newest = new AtomicInteger();
+        AtomicBoolean done = new AtomicBoolean();
+        Stores.add(store, first);
+        Callable<Integer> reader = () -> {
+            int pins = 0;
+            while (!done.get() || pins == 0) {
+                ListLedger model = new ListLedger(chain.subList(0, newest.get() + 1));
+                long keepHeight = model.tip().height() - 1;
+                try (Snapshot snapshot = store.pin(model.tip().hash(), keepHeight)) {
+                    if (snapshot != null) {
+                        model.checks(snapshot, keepHeight, names, List.of(), new Random(pins++))
+                                .forEach(Runnable::run);
+                    }
+                }
+            }
+            return pins;
+        };
+
+        try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+            List<Future<Integer>> readers = List.of(threads.submit(reader), threads.submit(reader));
+            try {
+                for (int i = 1; i < chain.size(); i++) {
+                    Stores.add(store, chain.get(i));
+                    newest.set(i);
+                    if (i >= 3) {
+                        store.settle(
+                                new Settled(i - 3, store.info(chain.get(i - 3).hash()), false));
+                    }
+                }
+            } finally {
+                done.set(true);
+            }
+            for (Future<Integer> pins : readers) {
+                assertThat(pins.get()).isPositive();
+            }
+        }
+        assertThat(store.inventory().damaged()).isEmpty();
+    }
+
+    @Test
+    void aPinIsRefusedOnceTheAccountsThatItMustKeepHaveBeenMergedOver() throws IOException {
+        Stores.addAndSettle(store, first, false);
+        Stores.add(store, second);
+
+        assertThat(store.pin(second.hash(), first.height() - 1)).isNull();
+        try (Snapshot snapshot = store.pin(second.hash(), first.height())) {
+            assertThatThrownBy(() -> snapshot.account(names.addresses.getFirst(), first.height() - 1))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    @Test
+    void aSnapshotThatOutlivesItsPinsOrItsStoreRefusesRatherThanCrashing() throws IOException {
+        Stores.addAndSettle(store, first, false);
+        Snapshot released = store.pin(first.hash(), first.height());
+        released.close();
+        assertThat(released.tryRetain()).isFalse();
+        assertThatThrownBy(() -> released.block(first.hash())).isInstanceOf(IllegalStateException.class);
+
+        try (Snapshot orphaned = store.pin(first.hash(), first.height())) {
+            store.close();
+            assertThatThrownBy(() -> orphaned.block(first.hash())).isInstanceOf(DamagedDataException.class);
+        }
+    }
+
+    @Test
+    void anInterruptedReaderHarmsNobodyElse() throws IOException {
+        Stores.add(store, first);
+        Stores.add(store, names.block(1000, Stores.ORIGIN, 1)); // The first block is now too old to be mapped.
+        try (Snapshot snapshot = store.pin(first.hash(), 0)) {
+            Thread.currentThread().interrupt();
+            assertThatThrownBy(() -> snapshot.transactions(first.header(), 0, 5))
+                    .isInstanceOf(DamagedDataException.class);
+            assertThat(Thread.interrupted()).isTrue();
+
+            assertThat(store.inventory().damaged()).isEmpty();
+            assertThat(snapshot.transactions(first.header(), 0, 5)).isEqualTo(ListLedger.transactions(first));
+        }
+    }
+
+    @Test
+    void entriesThatDoNotFitTheLogChangeNothing() throws IOException {
+        Stores.addAndSettle(store, first, false);
+        BlockInfo rival = Stores.add(store, names.block(first.height() + 1, Stores.ORIGIN, 1));
+        BlockInfo notAdded = EncodedBlock.of(second).info();
+
+        for (Settled entry :
+                List.of(new Settled(2, rival, true), new Settled(1, rival, false), new Settled(1, notAdded, false))) {
+            assertThatThrownBy(() -> store.settle(entry)).isInstanceOf(IllegalArgumentException.class);
+        }
+        assertThat(store.settled(0, 10)).hasSize(1);
+    }
+
+    @Test
+    void aSettledBlockIsNeitherDiscardedNorReplacedByOtherContent() throws IOException {
+        Stores.addAndSettle(store, first, false);
+        BlockInfo settled = store.info(first.hash());
+
+        store.discard(first.hash());
+        assertThatThrownBy(() -> Stores.add(store, emptied(first))).hasMessageContaining("other content");
+
+        store.suspect(first.hash());
+        assertThat(store.info(first.hash())).isEqualTo(settled);
+    }
+
+    @Test
+    void anUnsettledBlockIsReplacedByOtherContentUnderTheSameHash() throws IOException {
+        Stores.add(store, first);
+        BlockInfo replacement = Stores.add(store, emptied(first));
+        store.close();
+        store = Stores.open(data);
+
+        assertThat(store.inventory().unsettled()).containsExactly(replacement);
+    }
+
+    @Test
+    void aDiskBelowItsReserveTakesNoNewBlockButKeepsServingAndSettling() throws IOException {
+        BlockInfo stored = Stores.add(store, first);
+        store.close();
+        store = BlockStore.open(data, Stores.TINY.withReserveBytes(Long.MAX_VALUE / 2), () -> {});
+
+        assertThatThrownBy(() -> Stores.add(store, second)).isInstanceOf(DiskFullException.class);
+        store.settle(new Settled(0, stored, false));
+        assertThat(Stores.holds(store, first.hash())).isTrue();
+    }
+
+    @Test
+    void aSecondOpenFailsAndWipesNothing() throws IOException {
+        Stores.addAndSettle(store, first, false);
+
+        assertThatThrownBy(() -> Stores.open(data)).hasMessageContaining("lock");
+
+        Stores.addAndSettle(store, second, false);
+        assertThat(Stores.holds(store, second.hash())).isTrue();
+    }
+
+    @Test
+    void aStartClearsUnfinishedDownloadsAndLeavesNoCopyOfTheNativeLibrary() throws IOException {
+        Path staged = Files.writeString(store.stagingPath(EncodedBlock.of(first).info()), "half");
+        store.close();
+        store = Stores.open(data);
+
+        assertThat(staged).doesNotExist();
+        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+                .filteredOn(line -> line.contains("librocksdbjni"))
+                .isNotEmpty()
+                .allMatch(line -> line.endsWith("(deleted)"));
+    }
+
+    @Test
+    void openFilesStayBoundedHoweverManyBlocksAreRead() throws IOException {
+        List<Block> chain = new ArrayList<>(List.of(first));
+        while (chain.size() < 300) {
+            Stores.addAndSettle(store, chain.getLast(), false);
+            chain.add(names.child(chain.getLast(), 2));
+        }
+        Stores.add(store, chain.getLast());
+        try (Snapshot snapshot = store.pin(chain.getLast().hash(), Long.MAX_VALUE)) {
+            chain.forEach(block ->
+                    assertThat(snapshot.transactions(block.header(), 0, 10)).isEqualTo(ListLedger.transactions(block)));
+        }
+
+        assertThat(ProcessUse.openFiles())
+                .filteredOn(file -> file.startsWith(StoreFolder.in(data).blocks()))
+                .hasSizeBetween(1, Stores.TINY.openFiles());
+    }
+
+    @Test
+    void readingOldBlocksLeavesTheNewestOpenAndUsesUpTheDescriptorsExactly() throws IOException {
+        List<BlockInfo> chain = new ArrayList<>();
+        for (Block block = first; chain.size() < 100; block = names.child(block, 2)) {
+            chain.add(Stores.add(store, block));
+        }
+        store.close();
+        StoreFolder folder = StoreFolder.in(data);
+        try (BlockFiles files = new BlockFiles(folder, new StoreSettings(1, 1, 1, 64, 0, 0), () -> {})) {
+            for (BlockInfo block : chain.reversed()) {
+                files.reader(block).ethereum();
+            }
+
+            assertThat(ProcessUse.openFiles())
+                    .filteredOn(file -> file.startsWith(folder.blocks()))
+                    .hasSize(64)
+                    .containsAll(chain.subList(38, 100).stream()
+                            .map(block -> folder.block(block.hash()))
+                            .toList());
+        }
+    }
+
+    @Test
+    void aReadAfterClosingLeavesNoFileOpen() throws IOException {
+        Stores.add(store, first);
+        BlockFiles files = new BlockFiles(StoreFolder.in(data), new StoreSettings(1, 1, 1, 1, 0, 0), () -> {});
+        BlockFile reader = files.reader(store.info(first.hash()));
+        store.close();
+        files.close();
+
+        assertThatThrownBy(reader::ethereum).isInstanceOf(ClosedChannelException.class);
+        assertThat(ProcessUse.openFiles()).noneMatch(file -> file.startsWith(data));
+    }
+
+    @Test
+    void anIndexIsFreedOnlyOnceItsLastReaderIsDone() throws IOException {
+        BlockInfo block = Stores.add(store, first);
+        store.close();
+        Key account = Key.of(first.accounts().getFirst().address());
+        try (BlockFiles files = new BlockFiles(StoreFolder.in(data), Stores.TINY, () -> {})) {
+            Shelf shelf = new Shelf(files);
+            IndexedBlock indexed = shelf.holdings().unsettled().get(block.hash());
+            assertThat(indexed.tryRetain()).isTrue();
+
+            shelf.close();
+            files.index(block).close();
+            assertThat(indexed.index().accounts().get(account)).isNotNull();
+
+            indexed.close();
+            files.index(block).close();
+            assertThatThrownBy(() -> indexed.index().accounts().get(account)).isInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    @Test
+    void rocksDbNeitherRewritesTheBaseOnATimerNorDeletesTablesOnAReadersThread() throws IOException {
+        Path inEffect = StoreFolder.list(StoreFolder.in(data).base()).stream()
+                .filter(file -> file.getFileName().toString().startsWith("OPTIONS-"))
+                .toList()
+                .getLast();
+
+        assertThat(Files.readAllLines(inEffect))
+                .map(String::strip)
+                .contains("ttl=0", "periodic_compaction_seconds=0", "avoid_unnecessary_blocking_io=true");
+    }
+
+    private static Block emptied(Block block) {
+        return new Block(block.height(), block.hash(), block.parent(), 0, List.of(), List.of(), Bytes.EMPTY);
+    }
+}

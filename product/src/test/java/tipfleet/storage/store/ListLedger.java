@@ -1,0 +1,107 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Random;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.RandomBlocks;
+
+/** The model: one chain as a plain list, oldest first, which answers every question by scanning it. */
+record ListLedger(List<Block> chain) {
+    Block tip() {
+        return chain.getLast();
+    }
+
+    List<StoredTransaction> newestFirst() {
+        List<StoredTransaction> all = new ArrayList<>();
+        chain.forEach(block -> all.addAll(transactions(block)));
+        return all.reversed();
+    }
+
+    static List<StoredTransaction> transactions(Block block) {
+        List<StoredTransaction> all = new ArrayList<>();
+        block.transactions().forEach(each -> all.add(new StoredTransaction(block.header(), all.size(), each)));
+        return all;
+    }
+
+    Account account(Address address, long height) {
+        return chain.reversed().stream()
+                .filter(block -> block.height() <= height)
+                .flatMap(block -> block.accounts().stream())
+                .filter(account -> account.address().equals(address))
+                .findFirst()
+                .orElse(Account.unknown(address));
+    }
+
+    /** One check for each kind of question about each name, so that a caller can run them apart. */
+    List<Runnable> checks(
+            Snapshot snapshot, long keepHeight, RandomBlocks names, Collection<Block> known, Random random) {
+        List<StoredTransaction> all = newestFirst();
+        List<Runnable> checks = new ArrayList<>();
+        checks.add(() -> {
+            assertThat(snapshot.header()).isEqualTo(tip().header());
+            assertThat(snapshot.block(tip().height() + 1)).isNull();
+            assertThat(snapshot.block(chain.getFirst().height() - 1)).isNull();
+        });
+        for (Block block : known) {
+            boolean onChain = chain.stream().anyMatch(each -> each.hash().equals(block.hash()));
+            checks.add(() -> assertThat(snapshot.block(block.hash())).isEqualTo(onChain ? block.header() : null));
+        }
+        chain.forEach(block -> checks.add(() -> checkBlock(snapshot, block, random)));
+        for (Hash hash : names.transactionHashes) {
+            checks.add(() -> assertThat(snapshot.transaction(hash))
+                    .isEqualTo(all.stream()
+                            .filter(each -> each.transaction().hash().equals(hash))
+                            .findFirst()
+                            .orElse(null)));
+        }
+        for (Address address : names.addresses) {
+            long height = random.nextLong(keepHeight, tip().height() + 1);
+            checks.add(() -> assertThat(snapshot.account(address)).isEqualTo(account(address, tip().height())));
+            checks.add(() -> assertThat(snapshot.account(address, height)).isEqualTo(account(address, height)));
+            checks.add(() -> checkHistory(snapshot, address, all, random));
+        }
+        return checks;
+    }
+
+    private static void checkBlock(Snapshot snapshot, Block block, Random random) {
+        assertThat(snapshot.block(block.height())).isEqualTo(block.header());
+        assertThat(snapshot.ethereum(block.header())).isEqualTo(block.ethereum());
+        int first = random.nextInt(block.transactions().size() + 2);
+        int limit = 1 + random.nextInt(100);
+        assertThat(snapshot.transactions(block.header(), first, limit))
+                .isEqualTo(transactions(block).stream().skip(first).limit(limit).toList());
+    }
+
+    private void checkHistory(Snapshot snapshot, Address address, List<StoredTransaction> all, Random random) {
+        List<StoredTransaction> expected = all.stream()
+                .filter(each -> address.equals(each.transaction().from())
+                        || address.equals(each.transaction().to()))
+                .toList();
+        int limit = 1 + random.nextInt(60);
+        List<StoredTransaction> paged = new ArrayList<>();
+        List<StoredTransaction> page = snapshot.history(address, Long.MAX_VALUE, 0, limit);
+        while (!page.isEmpty() && paged.size() <= expected.size()) {
+            assertThat(page).hasSize(Math.min(limit, expected.size() - paged.size()));
+            paged.addAll(page);
+            page = snapshot.history(
+                    address, page.getLast().block().height(), page.getLast().index(), limit);
+        }
+        assertThat(paged).isEqualTo(expected);
+
+        long height = random.nextLong(chain.getFirst().height() - 1, tip().height() + 2);
+        int index = random.nextBoolean() ? random.nextInt(3) : random.nextInt(200);
+        assertThat(snapshot.history(address, height, index, limit))
+                .isEqualTo(expected.stream()
+                        .filter(each -> each.block().height() < height
+                                || (each.block().height() == height && each.index() < index))
+                        .limit(limit)
+                        .toList());
+    }
+}

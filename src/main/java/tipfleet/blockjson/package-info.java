@@ -1,2 +1,0 @@
-/** Blocks as JSON, the form in which outside publishers send them and {@code export} prints them. */
-package tipfleet.blockjson;

@@ -1,2 +1,0 @@
-/** A whole fleet on one machine, each node its own process. */
-package tipfleet.fleet;

@@ -1,2 +1,0 @@
-/** The ledger's value types: hashes, addresses, amounts, transactions and blocks. */
-package tipfleet.ledger;

@@ -1,2 +1,0 @@
-/** How nodes reach each other: credentials, authenticated links for messages, and the internal HTTP APIs. */
-package tipfleet.net;

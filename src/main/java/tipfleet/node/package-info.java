@@ -1,2 +1,0 @@
-/** What every node process needs from its machine: a locked data folder, durable files, a clock and metrics. */
-package tipfleet.node;

@@ -1,4 +1,0 @@
-package tipfleet.record;
-
-/** One item of a record. Its times are {@link RecordClock}'s. */
-public sealed interface Entry permits Attempt, Publication {}

@@ -1,9 +1,0 @@
-package tipfleet.relay;
-
-/** Why a block is wanted, in order of priority. */
-enum Urgency {
-    /** The tip may be waiting for it. */
-    LIVE,
-    /** It is history, for a replica that holds nothing back. */
-    CATCH_UP
-}
