@@ -49,7 +49,16 @@ enum BodyForm {
 
     private static Transaction with(Bytes ethereum, Transaction t) {
         return new Transaction(
-                t.hash(), t.from(), t.to(), t.value(), t.fee(), t.nonce(), t.succeeded(), t.data(), ethereum);
+                t.hash(),
+                t.from(),
+                t.to(),
+                t.value(),
+                t.fee(),
+                t.nonce(),
+                t.succeeded(),
+                t.data(),
+                ethereum,
+                t.transfers());
     }
 
     private static Bytes canonical(Bytes member, Supplier<String> field) {

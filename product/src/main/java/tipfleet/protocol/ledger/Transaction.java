@@ -1,5 +1,8 @@
 package tipfleet.protocol.ledger;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param to null when the transaction creates a contract
  * @param ethereum the optional {@code ethereum} member as canonical JSON, or empty; only JSON-RPC looks inside
+ * @param transfers in their published order
  */
 public record Transaction(
         Hash hash,
@@ -17,4 +21,42 @@ public record Transaction(
         long nonce,
         boolean succeeded,
         Bytes data,
-        Bytes ethereum) {}
+        Bytes ethereum,
+        List<Transfer> transfers) {
+    /** A transaction with no transfers. */
+    public Transaction(
+            Hash hash,
+            Address from,
+            @Nullable Address to,
+            Amount value,
+            Amount fee,
+            long nonce,
+            boolean succeeded,
+            Bytes data,
+            Bytes ethereum) {
+        this(hash, from, to, value, fee, nonce, succeeded, data, ethereum, List.of());
+    }
+
+    public Transaction withTransfers(List<Transfer> others) {
+        return new Transaction(hash, from, to, value, fee, nonce, succeeded, data, ethereum, others);
+    }
+
+    /** The accounts in whose history it appears, each once. */
+    public List<Address> parties() {
+        return parties(from, to, transfers);
+    }
+
+    /** The sender, the recipient, and the senders and recipients of the transfers. A transfer's asset is no party. */
+    public static List<Address> parties(Address from, @Nullable Address to, List<Transfer> transfers) {
+        List<Address> direct = to == null || to.equals(from) ? List.of(from) : List.of(from, to);
+        if (transfers.isEmpty()) {
+            return direct;
+        }
+        Set<Address> parties = new LinkedHashSet<>(direct);
+        for (Transfer transfer : transfers) {
+            parties.add(transfer.from());
+            parties.add(transfer.to());
+        }
+        return List.copyOf(parties);
+    }
+}

@@ -6,10 +6,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectWriteContext;
@@ -116,18 +119,32 @@ public final class BlockJson {
         json.writeStartObject();
         json.writeStringProperty("hash", transaction.hash().toString());
         json.writeStringProperty("from", transaction.from().toString());
-        if (transaction.to() == null) {
-            json.writeNullProperty("to");
-        } else {
-            json.writeStringProperty("to", transaction.to().toString());
-        }
+        writeAddress("to", transaction.to(), json);
         json.writeStringProperty("value", transaction.value().digits());
         json.writeStringProperty("fee", transaction.fee().digits());
         json.writeNumberProperty("nonce", transaction.nonce());
         json.writeStringProperty("status", transaction.succeeded() ? "success" : "failed");
         json.writeStringProperty("data", transaction.data().toString());
+        if (!transaction.transfers().isEmpty()) {
+            json.writeArrayPropertyStart("transfers");
+            transaction.transfers().forEach(transfer -> write(transfer, json));
+            json.writeEndArray();
+        }
         writeEthereum(transaction.ethereum(), json);
         json.writeEndObject();
+    }
+
+    private static void write(Transfer transfer, JsonGenerator json) {
+        json.writeStartObject();
+        writeAddress("asset", transfer.asset(), json);
+        writeAddress("from", transfer.from(), json);
+        writeAddress("to", transfer.to(), json);
+        json.writeStringProperty("value", transfer.value().digits());
+        json.writeEndObject();
+    }
+
+    private static void writeAddress(String name, @Nullable Address address, JsonGenerator json) {
+        json.writeStringProperty(name, address == null ? null : address.toString());
     }
 
     private static void write(Account account, JsonGenerator json) {

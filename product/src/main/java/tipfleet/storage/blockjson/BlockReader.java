@@ -12,6 +12,7 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonParser.NumberType;
 import tools.jackson.core.JsonToken;
@@ -84,18 +85,20 @@ final class BlockReader {
         Long nonce = null;
         Boolean succeeded = null;
         Bytes data = Bytes.EMPTY;
+        List<Transfer> transfers = List.of();
         Bytes ethereum = Bytes.EMPTY;
         Members members = new Members(json);
         for (String name = members.next(); name != null; name = members.next()) {
             switch (name) {
                 case "hash" -> hash = hash();
                 case "from" -> from = address();
-                case "to" -> to = json.hasToken(JsonToken.VALUE_NULL) ? null : address();
+                case "to" -> to = addressOrNull();
                 case "value" -> value = amount();
                 case "fee" -> fee = amount();
                 case "nonce" -> nonce = wholeNumber();
                 case "status" -> succeeded = status();
                 case "data" -> data = Bytes.wrap(Hex.parse(string("a string of 0x and hex digits")));
+                case "transfers" -> transfers = json.hasToken(JsonToken.VALUE_NULL) ? List.of() : list(this::transfer);
                 case "ethereum" -> ethereum = ethereum();
                 default -> json.skipChildren();
             }
@@ -113,7 +116,30 @@ final class BlockReader {
                 required(nonce, "nonce"),
                 required(succeeded, "status"),
                 data,
-                ethereum);
+                ethereum,
+                transfers);
+    }
+
+    private Transfer transfer() {
+        Address asset = null;
+        Address from = null;
+        Address to = null;
+        Amount value = null;
+        Members members = new Members(json);
+        for (String name = members.next(); name != null; name = members.next()) {
+            switch (name) {
+                case "asset" -> asset = addressOrNull();
+                case "from" -> from = address();
+                case "to" -> to = address();
+                case "value" -> value = amount();
+                default -> json.skipChildren();
+            }
+        }
+        // A misspelt "asset" must not turn a worthless token into the ledger's own coin.
+        if (!members.saw("asset")) {
+            throw new BadField("asset", "missing; write null for a payment in the ledger's own coin");
+        }
+        return new Transfer(asset, required(from, "from"), required(to, "to"), required(value, "value"));
     }
 
     private Account account() {
@@ -149,6 +175,10 @@ final class BlockReader {
 
     private Address address() {
         return Address.parse(string("a string of 0x and 40 hex digits"));
+    }
+
+    private @Nullable Address addressOrNull() {
+        return json.hasToken(JsonToken.VALUE_NULL) ? null : address();
     }
 
     private Amount amount() {
