@@ -66,7 +66,9 @@ class ArchitectureTest {
                 .resideInAnyPackage(
                         "tipfleet.storage.store..",
                         "tipfleet.storage.blockfile",
-                        "tipfleet.serving.query..",
+                        "tipfleet.serving.admission",
+                        "tipfleet.serving.api..",
+                        "tipfleet.serving.http",
                         "tipfleet.protocol",
                         "tipfleet.protocol.leader",
                         "tipfleet.protocol.log",

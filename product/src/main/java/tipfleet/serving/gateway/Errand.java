@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.balance.Balancer;
 import tipfleet.serving.balance.Target;
-import tipfleet.serving.query.Forwarder;
+import tipfleet.serving.http.Forwarder;
 
 /**
  * One client's request, on its way through replicas until one answers. Its event loop owns it.

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.balance.ReplicaAddress;
-import tipfleet.serving.query.QueryServer;
+import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.rpc.JsonRpc;
 
 /** A running gateway: a replica's query port, with an {@link Upstream} for each event loop in place of snapshots. */

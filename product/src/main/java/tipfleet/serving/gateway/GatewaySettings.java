@@ -3,7 +3,7 @@ package tipfleet.serving.gateway;
 import java.time.Duration;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.os.SetupException;
-import tipfleet.serving.query.QueryLimits;
+import tipfleet.serving.http.QueryLimits;
 
 /**
  * How a gateway listens.

@@ -7,7 +7,7 @@ import java.util.Set;
 import tipfleet.serving.balance.Exchange;
 import tipfleet.serving.balance.Response;
 import tipfleet.serving.balance.Target;
-import tipfleet.serving.query.Forwarder;
+import tipfleet.serving.http.Forwarder;
 
 /** A query or a JSON-RPC call, which several replicas may be working on at once. The first answer is passed on. */
 final class HedgedRead extends Errand {

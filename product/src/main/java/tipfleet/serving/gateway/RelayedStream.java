@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.balance.Response;
 import tipfleet.serving.balance.Target;
-import tipfleet.serving.query.Forwarder;
+import tipfleet.serving.http.Forwarder;
 
 /**
  * A tip stream, passed on from one replica over a connection of its own. Once it has begun it ends with that connection,

@@ -13,7 +13,7 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.serving.balance.Balancer;
 import tipfleet.serving.balance.Owner;
 import tipfleet.serving.balance.ReplicaAddress;
-import tipfleet.serving.query.Forwarder;
+import tipfleet.serving.http.Forwarder;
 
 /** One event loop's side towards the replicas: the requests that are out, and the timers that move them on. */
 final class Upstream implements Forwarder {

@@ -9,7 +9,7 @@ import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.replica.ReadPermit;
 import tipfleet.runtime.os.MonotonicClock;
-import tipfleet.serving.query.TipGate;
+import tipfleet.serving.admission.TipGate;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;

@@ -27,8 +27,8 @@ import tipfleet.protocol.replica.ReadPermit;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Folders;
 import tipfleet.runtime.os.Resources;
-import tipfleet.serving.query.QueryLimits;
-import tipfleet.serving.query.QueryServer;
+import tipfleet.serving.http.QueryLimits;
+import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.storage.store.BlockStore;
 

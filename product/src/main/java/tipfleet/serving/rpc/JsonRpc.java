@@ -3,8 +3,8 @@ package tipfleet.serving.rpc;
 import static tipfleet.serving.rpc.RpcException.Code.REFUSED;
 
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.serving.query.RpcHandler;
-import tipfleet.serving.query.TipGate.Admitted;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.rpc.Request.Call;
 import tipfleet.serving.rpc.Request.Entry;
 import tipfleet.serving.rpc.Request.Malformed;

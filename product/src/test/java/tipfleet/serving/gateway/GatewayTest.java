@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.gateway.ScriptedReplica.Mood;
-import tipfleet.serving.query.Wire;
+import tipfleet.serving.http.Wire;
 
 class GatewayTest {
     private static final String TIP = Wire.request("GET", "/v1/tip");

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.serving.query.RpcHandler.Reply;
+import tipfleet.serving.api.RpcHandler.Reply;
 import tools.jackson.databind.JsonNode;
 
 class EnvelopeTest {

@@ -16,7 +16,7 @@ import net.jqwik.api.Combinators;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
-import tipfleet.serving.query.RpcHandler.Reply;
+import tipfleet.serving.api.RpcHandler.Reply;
 import tools.jackson.databind.JsonNode;
 
 /** Whatever a client sends or a publisher puts in an {@code ethereum} member, the reply is well-formed JSON-RPC. */

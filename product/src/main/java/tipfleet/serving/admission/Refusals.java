@@ -1,0 +1,21 @@
+package tipfleet.serving.admission;
+
+import tipfleet.serving.admission.TipGate.Refused;
+
+/** The refusals that the query port decides by itself, beside those of the {@link TipGate}. */
+public final class Refusals {
+    public static final Refused OVERLOADED =
+            of("overloaded", "this replica has more requests than it can answer in time");
+    public static final Refused CONNECTIONS = of("too_many_connections", "this replica has too many connections");
+    public static final Refused DAMAGED = of("damaged_data", "this replica's copy of the data failed its checksum");
+    public static final Refused FAILED = of("internal_error", "this replica failed to answer; its log says why");
+    public static final Refused STOPPING = of("stopping", "this replica is stopping");
+    public static final Refused NOT_READY = of("not_ready", "this replica cannot answer from the tip now");
+    public static final Refused NO_REPLICA = new Refused("no_replica", "no replica can answer now; retry");
+
+    private Refusals() {}
+
+    private static Refused of(String code, String cause) {
+        return new Refused(code, cause + "; retry on another replica");
+    }
+}

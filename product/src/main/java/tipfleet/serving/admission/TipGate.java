@@ -1,0 +1,40 @@
+package tipfleet.serving.admission;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.storage.store.DamagedDataException;
+import tipfleet.storage.store.Snapshot;
+
+/** The one way for a request to learn which snapshot it may be answered from. Any thread may call it. */
+public interface TipGate {
+    /** The tip, pinned, if a lease is running now. Never blocks or allocates. The caller closes the result. */
+    @Nullable
+    Admitted tryAdmit();
+
+    /**
+     * Decides for every request that arrived before this call: confirms the tip with the coordinator, or refuses
+     * within a bounded time. Calls back once, on any thread; the callback must not block.
+     */
+    void admit(Consumer<Admission> callback);
+
+    /** Whether a query would be answered now. */
+    boolean ready();
+
+    /** A read met damaged data, and its request was refused. It must not block. */
+    void damaged(DamagedDataException cause);
+
+    /** The gate's decision. */
+    sealed interface Admission {}
+
+    /** Leave to answer from this tip. Closing it releases one pin of the snapshot. */
+    record Admitted(Tip tip, Snapshot snapshot) implements Admission, AutoCloseable {
+        @Override
+        public void close() {
+            snapshot.close();
+        }
+    }
+
+    /** A retryable refusal, with the code and message that the client gets. */
+    record Refused(String code, String message) implements Admission {}
+}

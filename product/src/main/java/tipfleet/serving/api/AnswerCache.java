@@ -1,0 +1,87 @@
+package tipfleet.serving.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Tip;
+
+/**
+ * The answers that one event loop has given more than once at the present tip. It is consulted after admission and
+ * emptied with each tip, so it has no say in which block answers. Bodies are kept off the heap, where the collector
+ * would copy them in its pauses.
+ */
+public final class AnswerCache {
+    private static final int MAX_BYTES = 32 << 20;
+    private static final int MAX_BODY_BYTES = 128 << 10;
+    private static final int MAX_ENTRIES = 8192;
+    private static final int REMEMBERED_MISSES = 4096;
+
+    /** Room is given back this seldom, since growing again copies the bodies on the event loop. */
+    static final int TIPS_PER_SHRINK = 64;
+
+    private record Entry(Status status, int offset, int length) {}
+
+    private final Map<Route.Query, Entry> entries = new HashMap<>();
+    private final ByteBuf bodies = Unpooled.directBuffer(0, MAX_BYTES);
+
+    /** Hash codes of recent misses. Most keys never come again, and are not worth a copy. */
+    private final int[] missed = new int[REMEMBERED_MISSES];
+
+    private @Nullable Tip tip;
+    private long tips;
+    private int recentPeakBytes;
+
+    /** The body is valid until the next call of either method. */
+    @Nullable
+    public Answer get(Tip at, Route.Query query) {
+        if (!at.equals(tip)) {
+            tip = at;
+            clear();
+            if (++tips % TIPS_PER_SHRINK == 0) {
+                shrink();
+            }
+        }
+        Entry entry = entries.get(query);
+        return entry == null ? null : new Answer(entry.status(), bodies.nioBuffer(entry.offset(), entry.length()));
+    }
+
+    /** Offers the answer to a query that {@link #get} has missed. */
+    public void offer(Tip at, Route.Query query, Answer answer) {
+        int hash = query.hashCode();
+        int slot = Math.floorMod(hash, missed.length);
+        int length = answer.body().remaining();
+        if (missed[slot] != hash || !at.equals(tip) || length > MAX_BODY_BYTES) {
+            missed[slot] = hash;
+            return;
+        }
+        if (entries.size() == MAX_ENTRIES || length > bodies.maxWritableBytes()) {
+            clear();
+        }
+        entries.put(query, new Entry(answer.status(), bodies.writerIndex(), length));
+        bodies.writeBytes(answer.body().duplicate());
+    }
+
+    public void release() {
+        bodies.release();
+    }
+
+    int capacityBytes() {
+        return bodies.capacity();
+    }
+
+    /** A tip that stood still for long gathers far more answers than most. */
+    private void shrink() {
+        if (recentPeakBytes < bodies.capacity() / 2) {
+            bodies.capacity(recentPeakBytes);
+        }
+        recentPeakBytes = 0;
+    }
+
+    private void clear() {
+        recentPeakBytes = Math.max(recentPeakBytes, bodies.writerIndex());
+        entries.clear();
+        bodies.clear();
+    }
+}

@@ -1,0 +1,61 @@
+package tipfleet.serving.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
+
+/** What a request asks for, fully validated before any tip is consulted. */
+public sealed interface Route {
+    /** Routes that are answered from a tip, or refused. */
+    sealed interface Gated extends Route {}
+
+    /** Routes whose responses hold no ledger data. */
+    sealed interface Ungated extends Route {}
+
+    /** The REST queries. Each answer is a function of the query and the tip's block alone. */
+    sealed interface Query extends Gated {}
+
+    record TipHeader() implements Query {}
+
+    record Header(BlockId block) implements Query {}
+
+    record BlockTransactions(
+            BlockId block, int limit, @Nullable Cursor after) implements Query {}
+
+    record TransactionByHash(Hash hash) implements Query {}
+
+    record Balance(Address address) implements Query {}
+
+    record Balances(List<Address> addresses) implements Query {}
+
+    record History(Address address, int limit, @Nullable Cursor after) implements Query {}
+
+    record Rpc() implements Gated {}
+
+    record Stream() implements Gated {}
+
+    /** An open stream's turn to be brought up to date. Queued like a request, so that it is admitted like one. */
+    record NextEvents(Subscription subscription) implements Gated {}
+
+    record Live() implements Ungated {}
+
+    record Ready() implements Ungated {}
+
+    record Metrics() implements Ungated {}
+
+    /** An OPTIONS request, which is how a browser asks whether another origin's page may call. */
+    record Preflight(String allowedMethods) implements Ungated {}
+
+    /** The client waits for "100 Continue" before it sends a body. Queued like a request, to keep its place. */
+    record Continue() implements Ungated {}
+
+    record WrongMethod(String allowedMethods) implements Ungated {}
+
+    /** A request that no tip could answer. The message never repeats what the client sent. */
+    record Rejected(Status status, String code, String message) implements Ungated {
+        public static Rejected badRequest(String message) {
+            return new Rejected(Status.BAD_REQUEST, "bad_request", message);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package tipfleet.serving.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.Router;
+import tipfleet.serving.api.Status;
+
+/**
+ * Netty's HTTP parser, with its parts joined into whole, routed {@link Request}s. Netty's own aggregator will not do:
+ * it writes its 100 and 413 responses at once, ahead of answers that earlier requests are still waiting for.
+ */
+final class RequestDecoder extends HttpRequestDecoder {
+    /** A query for 100 addresses takes 5.1 KB. */
+    static final int MAX_LINE_BYTES = 8 << 10;
+
+    static final int MAX_HEADER_BYTES = 8 << 10;
+
+    private final int maxBodyBytes;
+    private final List<Object> parts = new ArrayList<>(2);
+    private @Nullable HttpRequest head;
+    private @Nullable ByteArrayOutputStream body;
+    private boolean midRequest;
+    private boolean stopped;
+
+    RequestDecoder(int maxBodyBytes) {
+        super(new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHeadersFactory(RequestHeaders.FACTORY)
+                .setTrailersFactory(RequestHeaders.FACTORY));
+        this.maxBodyBytes = maxBodyBytes;
+    }
+
+    /** Whether part of a request has arrived and the rest has not. */
+    boolean midRequest() {
+        return midRequest;
+    }
+
+    /** The memory taken by an unfinished body, whose buffer may be half empty. */
+    int heldBytes() {
+        return body == null ? 0 : 2 * body.size();
+    }
+
+    /** Discards the unfinished request and all later input. */
+    void stop() {
+        stopped = true;
+        forgetRequest();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+        if (stopped) {
+            in.skipBytes(in.readableBytes());
+            return;
+        }
+        midRequest = true;
+        super.decode(context, in, parts);
+        for (int i = 0; i < parts.size(); i++) {
+            if (!stopped) {
+                join((HttpObject) parts.get(i), out);
+            }
+            ReferenceCountUtil.release(parts.get(i));
+        }
+        parts.clear();
+    }
+
+    /** A request that the client cut short gets no answer. */
+    @Override
+    protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        stop();
+    }
+
+    private void join(HttpObject part, List<Object> out) {
+        if (part.decoderResult().isFailure()) {
+            reject(rejection(part.decoderResult().cause()), out);
+            return;
+        }
+        if (part instanceof HttpRequest request) {
+            begin(request, out);
+        } else if (part instanceof HttpContent content && content.content().isReadable()) {
+            append(content.content(), out);
+        }
+        if (part instanceof LastHttpContent && head != null) {
+            Request request = finish(head);
+            out.add(request);
+            forgetRequest();
+            stopped = request.last();
+        }
+    }
+
+    private void begin(HttpRequest request, List<Object> out) {
+        head = request;
+        if (request.headers().isEmpty()) {
+            return;
+        }
+        if (HttpUtil.getContentLength(request, 0L) > maxBodyBytes) {
+            rejectBody(out);
+        } else if (HttpUtil.is100ContinueExpected(request)) {
+            out.add(Request.internal(new Route.Continue(), false));
+        }
+    }
+
+    private void append(ByteBuf content, List<Object> out) {
+        if (body == null) {
+            body = new ByteArrayOutputStream(content.readableBytes());
+        }
+        if (body.size() + content.readableBytes() > maxBodyBytes) {
+            rejectBody(out);
+        } else {
+            body.writeBytes(ByteBufUtil.getBytes(content));
+        }
+    }
+
+    private Request finish(HttpRequest request) {
+        Route route = Router.route(request.method(), request.uri());
+        boolean stream = route instanceof Route.Stream;
+        boolean last =
+                stream || !request.protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(request);
+        String known = request.headers().get(stream ? RequestHeaders.LAST_EVENT_ID : HttpHeaderNames.IF_NONE_MATCH);
+        Bytes content = body == null ? Bytes.EMPTY : Bytes.wrap(body.toByteArray());
+        int weight = Request.BASE_WEIGHT_BYTES
+                + request.uri().length()
+                + (known == null ? 0 : known.length())
+                + content.length();
+        return new Request(
+                route, request.uri(), request.method().equals(HttpMethod.HEAD), last, known, content, weight);
+    }
+
+    private void rejectBody(List<Object> out) {
+        reject(tooLarge(Status.CONTENT_TOO_LARGE, "the body is", maxBodyBytes), out);
+    }
+
+    /** After any of these the next request's start is unknown, so the connection ends. */
+    private void reject(Route rejection, List<Object> out) {
+        out.add(Request.internal(rejection, true));
+        stop();
+    }
+
+    private void forgetRequest() {
+        head = null;
+        body = null;
+        midRequest = false;
+    }
+
+    private static Route rejection(Throwable cause) {
+        return switch (cause) {
+            case TooLongHttpLineException _ -> tooLarge(Status.URI_TOO_LONG, "the request line is", MAX_LINE_BYTES);
+            case TooLongHttpHeaderException _ ->
+                tooLarge(Status.HEADERS_TOO_LARGE, "the headers are", MAX_HEADER_BYTES);
+            default -> Route.Rejected.badRequest("the request is not well-formed HTTP/1.1");
+        };
+    }
+
+    private static Route tooLarge(Status status, String subject, int limitBytes) {
+        return new Route.Rejected(status, "too_large", subject + " over the limit of " + limitBytes + " bytes");
+    }
+}

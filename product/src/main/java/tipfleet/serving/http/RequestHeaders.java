@@ -1,0 +1,51 @@
+package tipfleet.serving.http;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
+import java.util.Set;
+
+/**
+ * Keeps only the headers that the decoder or the server reads. A limit in bytes alone would let 8 KB of tiny headers
+ * grow into 200 KB of objects on every connection.
+ */
+final class RequestHeaders extends DefaultHttpHeaders {
+    static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
+    static final HttpHeadersFactory FACTORY = new HttpHeadersFactory() {
+        @Override
+        public HttpHeaders newHeaders() {
+            return new RequestHeaders();
+        }
+
+        @Override
+        public HttpHeaders newEmptyHeaders() {
+            return new RequestHeaders();
+        }
+    };
+
+    private static final int MAX_KEPT = 16;
+    private static final Set<AsciiString> KEPT = Set.of(
+            HttpHeaderNames.CONNECTION,
+            HttpHeaderNames.CONTENT_LENGTH,
+            HttpHeaderNames.EXPECT,
+            HttpHeaderNames.IF_NONE_MATCH,
+            HttpHeaderNames.TRANSFER_ENCODING,
+            LAST_EVENT_ID);
+
+    @Override
+    public HttpHeaders add(CharSequence name, Object value) {
+        // Checked even when dropped: "Transfer-Encoding : chunked" must not mean one thing here and another to a proxy.
+        DefaultHttpHeadersFactory.headersFactory().getNameValidator().validateName(name);
+        if (!KEPT.contains(AsciiString.of(name).toLowerCase())) {
+            return this;
+        }
+        if (size() == MAX_KEPT) {
+            throw new TooLongHttpHeaderException();
+        }
+        return super.add(name, value);
+    }
+}

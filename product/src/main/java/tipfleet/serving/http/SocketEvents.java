@@ -1,0 +1,48 @@
+package tipfleet.serving.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.io.IOException;
+
+/** Passes what Netty says about one socket to its {@link Connection} and their {@link Dispatcher}. */
+final class SocketEvents extends ChannelInboundHandlerAdapter {
+    private final Connection connection;
+    private final Dispatcher dispatcher;
+
+    SocketEvents(Connection connection, Dispatcher dispatcher) {
+        this.connection = connection;
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        connection.received((Request) message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        dispatcher.giveTurn(connection);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            connection.inputEnded();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        connection.forget();
+        dispatcher.closed(connection);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            dispatcher.service.failed(cause);
+        }
+        context.close();
+    }
+}

@@ -1,0 +1,81 @@
+package tipfleet.serving.admission;
+
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.serving.api.ListSnapshot;
+import tipfleet.storage.store.DamagedDataException;
+
+/** A gate that the test operates. */
+public final class ManualGate implements TipGate {
+    public static final Refused CUT_OFF = new Refused("coordinator_unreachable", "cut \"off\"");
+
+    public enum Mode {
+        LEASE,
+        CONFIRM,
+        /** Each call waits for {@link #nextCall}. */
+        HOLD,
+        REFUSE
+    }
+
+    public final List<DamagedDataException> damage = new CopyOnWriteArrayList<>();
+    public final BlockingQueue<Consumer<Admission>> held = new LinkedBlockingQueue<>();
+    public volatile Mode mode = Mode.LEASE;
+
+    private final List<ListSnapshot> snapshots = new CopyOnWriteArrayList<>();
+    private volatile Admitted current;
+
+    public ListSnapshot moveTo(Block... chain) {
+        ListSnapshot snapshot = new ListSnapshot(List.of(chain));
+        snapshots.add(snapshot);
+        BlockInfo block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
+        current = new Admitted(new Tip(snapshots.size(), block, chain[0].height()), snapshot);
+        return snapshot;
+    }
+
+    public Admitted pin() {
+        Admitted admitted = current;
+        admitted.snapshot().tryRetain();
+        return admitted;
+    }
+
+    public int pins() {
+        return snapshots.stream()
+                .mapToInt(snapshot -> Math.abs(snapshot.pins.get()))
+                .sum();
+    }
+
+    public Consumer<Admission> nextCall() throws InterruptedException {
+        return held.poll(30, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public Admitted tryAdmit() {
+        return mode == Mode.LEASE ? pin() : null;
+    }
+
+    @Override
+    public void admit(Consumer<Admission> callback) {
+        switch (mode) {
+            case LEASE, CONFIRM -> callback.accept(pin());
+            case HOLD -> held.add(callback);
+            case REFUSE -> callback.accept(CUT_OFF);
+        }
+    }
+
+    @Override
+    public boolean ready() {
+        return mode != Mode.REFUSE;
+    }
+
+    @Override
+    public void damaged(DamagedDataException cause) {
+        damage.add(cause);
+    }
+}

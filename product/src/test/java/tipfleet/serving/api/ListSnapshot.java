@@ -1,0 +1,133 @@
+package tipfleet.serving.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.store.Snapshot;
+import tipfleet.storage.store.StoredTransaction;
+
+/** A snapshot that searches a list of blocks, counts its pins, and fails any read made without one. */
+public final class ListSnapshot implements Snapshot {
+    public final AtomicInteger pins = new AtomicInteger();
+    public volatile RuntimeException failure;
+    public volatile Duration readTime = Duration.ZERO;
+    public volatile Runnable duringRead = () -> {};
+
+    private final List<Block> chain;
+
+    public ListSnapshot(List<Block> chain) {
+        this.chain = List.copyOf(chain);
+    }
+
+    @Override
+    public BlockHeader header() {
+        return chain.getLast().header();
+    }
+
+    @Override
+    public BlockHeader block(long height) {
+        return newestFirst()
+                .map(Block::header)
+                .filter(block -> block.height() == height)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public BlockHeader block(Hash hash) {
+        return newestFirst()
+                .map(Block::header)
+                .filter(block -> block.hash().equals(hash))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public Bytes ethereum(BlockHeader block) {
+        return Bytes.EMPTY;
+    }
+
+    @Override
+    public void transactions(BlockHeader header, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = newestFirst()
+                .filter(block -> block.hash().equals(header.hash()))
+                .flatMap(block -> stored(block).stream())
+                .skip(firstIndex)
+                .limit(limit)
+                .allMatch(wantsMore);
+    }
+
+    @Override
+    public StoredTransaction transaction(Hash hash) {
+        return allTransactions()
+                .filter(item -> item.transaction().hash().equals(hash))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public Account account(Address address, long height) {
+        return newestFirst()
+                .filter(block -> block.height() <= height)
+                .flatMap(block -> block.accounts().stream())
+                .filter(account -> account.address().equals(address))
+                .findFirst()
+                .orElse(Account.unknown(address));
+    }
+
+    @Override
+    public void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        boolean _ = allTransactions()
+                .filter(item -> address.equals(item.transaction().from())
+                        || address.equals(item.transaction().to()))
+                .filter(item -> item.block().height() < beforeHeight
+                        || (item.block().height() == beforeHeight && item.index() < beforeIndex))
+                .limit(limit)
+                .allMatch(wantsMore);
+    }
+
+    @Override
+    public boolean tryRetain() {
+        pins.incrementAndGet();
+        return true;
+    }
+
+    @Override
+    public void close() {
+        pins.decrementAndGet();
+    }
+
+    private Stream<Block> newestFirst() {
+        if (pins.get() <= 0) {
+            throw new IllegalStateException("read without a pin");
+        }
+        if (failure != null) {
+            throw failure;
+        }
+        duringRead.run();
+        LockSupport.parkNanos(readTime.toNanos());
+        return chain.reversed().stream();
+    }
+
+    private Stream<StoredTransaction> allTransactions() {
+        return newestFirst().flatMap(block -> stored(block).reversed().stream());
+    }
+
+    private static List<StoredTransaction> stored(Block block) {
+        return IntStream.range(0, block.transactions().size())
+                .mapToObj(i -> new StoredTransaction(
+                        block.header(), i, block.transactions().get(i)))
+                .toList();
+    }
+}

@@ -1,0 +1,102 @@
+package tipfleet.serving.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tipfleet.serving.api.Sample.A7;
+import static tipfleet.serving.api.Sample.A8;
+import static tipfleet.serving.api.Sample.A9;
+import static tipfleet.serving.api.Sample.ALICE;
+import static tipfleet.serving.api.Sample.B9;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tipfleet.serving.admission.ManualGate.Mode;
+import tipfleet.serving.http.TestServer;
+import tipfleet.serving.http.Wire;
+
+/** The query port sends what docs/openapi.yaml says, and everything that it says. */
+class OpenApiTest {
+    private static final String CALL = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}";
+
+    @AutoClose
+    private final TestServer replica = new TestServer();
+
+    private final OpenApi api = new OpenApi();
+
+    @Test
+    void everyDocumentedResponseIsSentAndFitsItsSchema() throws IOException {
+        Cursor abandoned = new Cursor(BlockName.of(B9.header()), 0);
+        List<String> targets = List.of(
+                "/v1/tip",
+                "/v1/blocks/8",
+                "/v1/blocks/99",
+                "/v1/blocks/x",
+                "/v1/blocks/8/transactions",
+                "/v1/blocks/99/transactions",
+                "/v1/blocks/9/transactions?cursor=" + abandoned,
+                "/v1/blocks/8/transactions?limit=0",
+                "/v1/transactions/" + A9.transactions().getLast().hash(),
+                "/v1/transactions/" + A9.hash(),
+                "/v1/transactions/x",
+                "/v1/accounts?address=" + ALICE,
+                "/v1/accounts",
+                "/v1/accounts/" + ALICE,
+                "/v1/accounts/x",
+                "/v1/accounts/" + ALICE + "/transactions?limit=4",
+                "/v1/accounts/" + ALICE + "/transactions?cursor=" + abandoned,
+                "/v1/accounts/x/transactions",
+                "/v1/stream",
+                "/health/live",
+                "/health/ready",
+                "/metrics");
+        List<String> calls =
+                List.of(CALL, "[" + CALL + ",1]", "{", CALL.replace("blockNumber", "x"), " ".repeat(300_000));
+
+        String notification = CALL.replace("\"id\":1,", "");
+        api.check(
+                "POST",
+                "/rpc",
+                replica.connect().send(Wire.post("/rpc", notification)).read());
+        for (Mode mode : List.of(Mode.LEASE, Mode.REFUSE)) {
+            replica.gate.mode = mode;
+            for (String target : targets) {
+                api.check("GET", target, replica.get(target));
+                api.check("GET", target, replica.get(target, "If-None-Match: \"" + A9.hash() + '"'));
+            }
+            for (String call : calls) {
+                api.check(
+                        "POST",
+                        "/rpc",
+                        replica.connect().send(Wire.post("/rpc", call)).read());
+            }
+        }
+
+        assertThat(api.unseen("queries")).isEmpty();
+        assertThat(api.unseen("monitoring")).isEmpty();
+    }
+
+    @Test
+    void streamEventsFitTheirSchemas() throws IOException {
+        Wire stream = replica.connect();
+        stream.get("/v1/stream");
+        api.checkSchema("HeaderAnswer", stream.event().get("data"));
+
+        replica.gate.moveTo(A7, A8, B9);
+        replica.server.tipChanged();
+        api.checkSchema("ForkAnswer", stream.event().get("data"));
+        stream.event();
+
+        replica.server.close();
+        api.checkSchema("Refusal", stream.event().get("data"));
+    }
+
+    @Test
+    void theCheckNoticesAWrongField() throws IOException {
+        String wrong = replica.get("/v1/tip").body().replace("\"time\"", "\"timestamp\"");
+
+        assertThatThrownBy(() -> api.checkSchema("HeaderAnswer", wrong))
+                .hasMessageContaining("required property 'time'");
+    }
+}

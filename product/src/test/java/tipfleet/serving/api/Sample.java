@@ -1,0 +1,55 @@
+package tipfleet.serving.api;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+
+/**
+ * A small ledger in which Alice pays Bob three times a block.
+ *
+ * <pre>
+ * A7 - A8 - A9 - A10
+ *        \- B9
+ * </pre>
+ */
+public final class Sample {
+    public static final Address ALICE = Address.parse("0x" + "a1".repeat(20));
+    public static final Address BOB = Address.parse("0x" + "b0".repeat(20));
+    public static final Address NOBODY = Address.parse("0x" + "0f".repeat(20));
+
+    public static final Block A7 = block(7, 0xa7, hash(0xa6), 3, 2);
+    public static final Block A8 = block(8, 0xa8, A7.hash(), 3, 2);
+    public static final Block A9 = block(9, 0xa9, A8.hash(), 3, 2);
+    public static final Block A10 = block(10, 0xaa, A9.hash(), 3, 2);
+    public static final Block B9 = block(9, 0xb9, A8.hash(), 3, 2);
+
+    private Sample() {}
+
+    public static Hash hash(int repeatedByte) {
+        return Hash.parse("0x" + "%02x".formatted(repeatedByte).repeat(32));
+    }
+
+    public static Block block(long height, int name, Hash parent, int payments, int dataBytes) {
+        Bytes data = Bytes.wrap(new byte[dataBytes]);
+        List<Transaction> transactions = IntStream.range(0, payments)
+                .mapToObj(i -> new Transaction(
+                        new Hash(-1, name, 0, i),
+                        ALICE,
+                        i == 2 ? null : BOB,
+                        Amount.of(1500),
+                        Amount.of(21),
+                        i,
+                        i != 1,
+                        data,
+                        Bytes.EMPTY))
+                .toList();
+        List<Account> accounts = List.of(new Account(ALICE, Amount.of(1000L * name), height));
+        return new Block(height, hash(name), parent, 1_800_000_000 + 2 * height, transactions, accounts, Bytes.EMPTY);
+    }
+}

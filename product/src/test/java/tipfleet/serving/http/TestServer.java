@@ -1,0 +1,96 @@
+package tipfleet.serving.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+import static tipfleet.serving.api.Sample.A7;
+import static tipfleet.serving.api.Sample.A8;
+import static tipfleet.serving.api.Sample.A9;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.awaitility.core.ConditionFactory;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Metrics;
+import tipfleet.serving.admission.DiskWatch;
+import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.api.ListSnapshot;
+import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.rpc.JsonRpc;
+
+/** A real query server on a free port, at tip A9 of the {@link Sample}. Closing it checks that no pin leaked. */
+public final class TestServer implements AutoCloseable {
+    /** The defaults, except that a busy test machine is never taken for an overloaded one. */
+    public static final QueryLimits PATIENT =
+            limits(QueryLimits.DEFAULT.connections(), 64 << 20, Duration.ofSeconds(60));
+
+    public final ManualGate gate = new ManualGate();
+    public final ListSnapshot snapshot = gate.moveTo(A7, A8, A9);
+    public final QueryServer server;
+
+    /** Makes every query seem to have read from the disk. */
+    public volatile boolean fromDisk;
+
+    private final AtomicLong diskReads = new AtomicLong();
+    public final DiskWatch disk = new DiskWatch(() -> diskReads.addAndGet(fromDisk ? 1 : 0));
+
+    private final EventLoopGroup loops = Transport.eventLoops("test-query", 1);
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final List<Wire> wires = new ArrayList<>();
+
+    public TestServer() {
+        this(PATIENT, new JsonRpc());
+    }
+
+    public TestServer(QueryLimits limits, RpcHandler rpc) {
+        server = new QueryServer(
+                new Endpoint("127.0.0.1", 0),
+                new Service(limits, rpc, registry),
+                new SnapshotSource(gate, disk),
+                loops);
+    }
+
+    public static QueryLimits limits(int connections, long bufferedBytes, Duration timeouts) {
+        return new QueryLimits(
+                connections,
+                QueryLimits.DEFAULT.bodyBytes(),
+                bufferedBytes,
+                timeouts,
+                timeouts,
+                Duration.ofSeconds(60));
+    }
+
+    public static ConditionFactory eventually() {
+        return await().pollInterval(Duration.ofMillis(5)).atMost(Duration.ofSeconds(30));
+    }
+
+    public Wire connect() throws IOException {
+        wires.add(new Wire(server.port()));
+        return wires.getLast();
+    }
+
+    public Wire.Response get(String target, String... headers) throws IOException {
+        try (Wire wire = new Wire(server.port())) {
+            return wire.get(target, headers);
+        }
+    }
+
+    public String metrics() {
+        return new String(Metrics.text(registry), UTF_8);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Wire wire : wires) {
+            wire.close();
+        }
+        server.close();
+        eventually().until(gate::pins, pins -> pins == 0);
+        Transport.stop(loops);
+    }
+}

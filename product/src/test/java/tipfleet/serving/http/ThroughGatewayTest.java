@@ -1,0 +1,96 @@
+package tipfleet.serving.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.api.Sample.A7;
+import static tipfleet.serving.api.Sample.A8;
+import static tipfleet.serving.api.Sample.B9;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tipfleet.serving.api.Sample;
+import tipfleet.serving.balance.ReplicaAddress;
+import tipfleet.serving.gateway.Gateway;
+import tipfleet.serving.gateway.GatewaySettings;
+
+/** A client must not be able to tell a gateway from the replica behind it. */
+class ThroughGatewayTest {
+    private final TestServer replica = new TestServer();
+    private final Gateway gateway = new Gateway(
+            GatewaySettings.onLoopback(0),
+            List.of(ReplicaAddress.resolve(URI.create("http://127.0.0.1:" + replica.server.port()))));
+
+    @BeforeEach
+    void awaitReady() {
+        String check = Wire.request("GET", "/health/ready", "Connection: close");
+        TestServer.eventually().until(() -> bytesFrom(gateway.port(), check).startsWith("HTTP/1.1 200"));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        gateway.close();
+        replica.close();
+    }
+
+    @Test
+    void pipelinedRequestsOfEveryKindGetTheSameBytes() throws IOException {
+        String requests = String.join(
+                "",
+                Wire.request("GET", "/v1/tip"),
+                Wire.request("HEAD", "/v1/tip"),
+                Wire.request("GET", "/v1/tip", "If-None-Match: \"" + Sample.A9.hash() + "\""),
+                Wire.request("GET", "http://elsewhere/v1/blocks/8/transactions?limit=1&unknown=\u00e9"),
+                Wire.request("GET", "/v1/blocks/99"),
+                Wire.request("GET", "/v1/blocks/nine"),
+                Wire.request("OPTIONS", "/rpc"),
+                Wire.request("DELETE", "/v1/tip"),
+                Wire.post("/rpc", "[{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}]"),
+                Wire.post("/rpc", "{\"jsonrpc\":\"2.0\",\"method\":\"eth_blockNumber\"}"),
+                Wire.post("/rpc", "{"),
+                Wire.post("/rpc", ""),
+                Wire.request("HEAD", "/v1/stream"));
+
+        String direct = bytesFrom(replica.server.port(), requests);
+
+        assertThat(direct.split("HTTP/1.1 ", -1)).hasSize(14);
+        assertThat(bytesFrom(gateway.port(), requests)).isEqualTo(direct);
+    }
+
+    @Test
+    void anAnswerOfManyMegabytesArrivesWhole() throws IOException {
+        replica.gate.moveTo(Sample.block(0, 1, Sample.hash(0), 100, 100_000));
+        String request = Wire.request("GET", "/v1/blocks/0/transactions?limit=100", "Connection: close");
+
+        String direct = bytesFrom(replica.server.port(), request);
+        String forwarded = bytesFrom(gateway.port(), request);
+
+        assertThat(direct.length()).isGreaterThan(20_000_000);
+        assertThat(body(forwarded).equals(body(direct))).isTrue();
+    }
+
+    @Test
+    void streamResumesAndTellsOfAFork() throws IOException {
+        replica.gate.moveTo(A7, A8, B9);
+        try (Wire client = new Wire(gateway.port())) {
+            client.send(Wire.request("GET", "/v1/stream", "Last-Event-ID: 9:" + Sample.A9.hash()));
+
+            assertThat(client.readHead().headers()).containsEntry("Content-Type", "text/event-stream");
+            assertThat(client.event()).containsEntry("event", "fork");
+            assertThat(client.event()).containsEntry("id", "9:" + B9.hash());
+        }
+    }
+
+    private static String body(String response) {
+        return response.substring(response.indexOf("\r\n\r\n"));
+    }
+
+    private static String bytesFrom(int port, String requests) throws IOException {
+        try (Wire wire = new Wire(port)) {
+            return new String(wire.send(requests).socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+}
