@@ -3,6 +3,7 @@ package tipfleet.lab.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -85,6 +86,13 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--give-up-after", paramLabel = "TIME", defaultValue = "5s", description = "When a request fails.")
     private Duration giveUp;
 
+    @Option(
+            names = "--model",
+            paramLabel = "FILE",
+            description = "Keeps the model of the ledger, so that the next client need not generate it again."
+                    + " By default it is in a temporary file.")
+    private @Nullable Path model;
+
     @Mixin
     private RecordOptions recordOptions;
 
@@ -112,9 +120,9 @@ final class LoadCommand implements Callable<Integer> {
         });
     }
 
-    private static void run(LoadSettings settings, Consumer<Line> lines, PrintWriter out)
+    private void run(LoadSettings settings, Consumer<Line> lines, PrintWriter out)
             throws IOException, InterruptedException {
-        try (var ledger = FollowedLedger.of(settings.replicas(), settings.timeToEnd());
+        try (var ledger = FollowedLedger.of(settings.replicas(), settings.timeToEnd(), model);
                 var run = LoadRun.start(settings, ledger, lines)) {
             out.printf("Ledger: %s%n", ledger.settings());
             out.printf(

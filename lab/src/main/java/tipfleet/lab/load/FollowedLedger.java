@@ -5,10 +5,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import tipfleet.lab.model.LedgerModel;
 import tipfleet.lab.model.ModelBlock;
 import tipfleet.lab.record.BlockName;
@@ -35,21 +38,30 @@ public final class FollowedLedger implements AutoCloseable {
     private final AtomicReference<ModelBlock> newest;
     private final Thread generator = LowPriority.threads("model", NICE).newThread(this::stayAhead);
 
-    private FollowedLedger(SyntheticName tip) {
-        model = new LedgerModel(tip.settings());
+    /** In place of an interrupt, which would close the model's file under the generator. */
+    private volatile boolean closed;
+
+    private FollowedLedger(SyntheticName tip, @Nullable Path kept) throws IOException {
+        model = new LedgerModel(tip.settings(), kept);
         newest = new AtomicReference<>(model.block(tip.sequence()));
         model.block(tip.sequence() + BLOCKS_AHEAD);
         generator.start();
     }
 
     /** Waits for any replica to have a tip, and regenerates the ledger that its hash spells out. */
-    public static FollowedLedger of(List<URI> replicas, Duration neededFor) throws InterruptedException {
+    public static FollowedLedger of(List<URI> replicas, Duration neededFor) throws IOException, InterruptedException {
+        return of(replicas, neededFor, null);
+    }
+
+    /** The same, with the blocks that an earlier client left in the file {@code kept}. */
+    public static FollowedLedger of(List<URI> replicas, Duration neededFor, @Nullable Path kept)
+            throws IOException, InterruptedException {
         BlockName tip = firstTip(replicas);
         SyntheticName name = SyntheticName.of(tip.hash())
                 .orElseThrow(() -> new SetupException("the fleet's tip, " + tip + ", is not a block of this version's"
                         + " synthetic ledger, so answers cannot be checked; publish with `tipfleet synthetic`"));
-        requireHeap(name, neededFor);
-        return new FollowedLedger(name);
+        requireRoom(name, neededFor, kept);
+        return new FollowedLedger(name, kept);
     }
 
     /** Waits until each of the replicas has answered from a tip. */
@@ -83,12 +95,18 @@ public final class FollowedLedger implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        generator.interrupt();
+    public void close() throws IOException {
+        closed = true;
+        LockSupport.unpark(generator);
+        try (model) {
+            generator.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void stayAhead() {
-        while (!Thread.currentThread().isInterrupted()) {
+        while (!closed) {
             model.block(newest().sequence() + BLOCKS_AHEAD);
             LockSupport.park();
         }
@@ -123,15 +141,26 @@ public final class FollowedLedger implements AutoCloseable {
         throw new SetupException("no replica had a tip within " + FIRST_TIP_PATIENCE.toSeconds() + " s; " + outcome);
     }
 
-    private static void requireHeap(SyntheticName tip, Duration neededFor) {
+    private static void requireRoom(SyntheticName tip, Duration neededFor, @Nullable Path kept) throws IOException {
         LedgerSettings settings = tip.settings();
-        long blocks = tip.sequence() + settings.blocksIn(neededFor) + BLOCKS_AHEAD;
-        long needed = LedgerModel.heapBytes(settings, blocks);
         long heap = Runtime.getRuntime().maxMemory();
-        if (needed > heap * 0.9) {
-            throw new SetupException(("checking %,d blocks takes about %s of memory, and the heap may take %s; use a"
-                            + " shorter run, a younger fleet or a larger host")
-                    .formatted(blocks, Units.formatBytes(needed), Units.formatBytes(heap)));
+        if (LedgerModel.heapBytes(settings) > heap * 0.9) {
+            throw new SetupException("checking %,d accounts takes about %s of memory, and the heap may take %s"
+                    .formatted(
+                            settings.accounts(),
+                            Units.formatBytes(LedgerModel.heapBytes(settings)),
+                            Units.formatBytes(heap)));
+        }
+        Path folder = kept == null
+                ? Path.of(System.getProperty("java.io.tmpdir"))
+                : kept.toAbsolutePath().resolveSibling(".");
+        long blocks = tip.sequence() + settings.blocksIn(neededFor) + BLOCKS_AHEAD;
+        long needed = LedgerModel.fileBytes(settings, blocks)
+                - (kept == null ? 0 : kept.toFile().length());
+        long free = Files.getFileStore(folder).getUsableSpace();
+        if (needed > free) {
+            throw new SetupException("checking %,d blocks takes about %s more in %s, which has %s free; give --model"
+                    .formatted(blocks, Units.formatBytes(needed), folder, Units.formatBytes(free)));
         }
     }
 }

@@ -1,18 +1,23 @@
 package tipfleet.lab.model;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.lab.model.ModelBlock.Place;
+import tipfleet.lab.synthetic.AccountStates;
 import tipfleet.lab.synthetic.Derived;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Payments;
 import tipfleet.lab.synthetic.SyntheticBlock;
 import tipfleet.lab.synthetic.SyntheticLedger;
+import tipfleet.lab.synthetic.SyntheticLedger.Content;
 import tipfleet.lab.synthetic.SyntheticName;
+import tipfleet.lab.synthetic.Words;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 
@@ -21,13 +26,13 @@ import tipfleet.protocol.ledger.Hash;
  * takes no lock.
  *
  * <p>Each account heads a list of the entries ({@link Touches}) that name it, newest block first. A query at some
- * block walks that list and skips the blocks that are not on its chain, so nothing is ever undone.
+ * block walks that list and skips the blocks that are not on its chain, so nothing is ever undone. The
+ * blocks and their entries are in a {@link ModelFile}.
  */
-public final class LedgerModel {
-    private static final int BYTES_PER_ACCOUNT = 16;
-    private static final int BYTES_PER_PAYMENT = 75;
-    private static final int BYTES_PER_BLOCK = 1000;
-    private static final int NO_ENTRY = 0;
+public final class LedgerModel implements AutoCloseable {
+    private static final int HEAP_BYTES_PER_ACCOUNT = 20;
+    private static final int FILE_BYTES_PER_PAYMENT = 70;
+    private static final long NO_ENTRY = 0;
 
     /** An account's state, with its balance in the generator's units. */
     record State(long balanceUnits, int nonce) {
@@ -38,25 +43,41 @@ public final class LedgerModel {
     private final Derived derived;
     private final SyntheticLedger generator;
 
-    /** An entry's number is its block's sequence plus one, times this, plus its number within the block. */
-    private final int entriesPerBlock;
+    private final ModelFile file;
 
-    private final AtomicIntegerArray newestEntries;
+    /** An entry's number is a pair: its block's sequence plus one, and its place within the block. */
+    private final AtomicLongArray newestEntries;
+
     private volatile ModelBlock[] blocks = new ModelBlock[64];
     private volatile int size;
 
-    public LedgerModel(LedgerSettings settings) {
+    /**
+     * Opens a model with no blocks yet.
+     *
+     * @param kept a file that keeps the blocks for the next model of this ledger; null for a temporary one
+     */
+    public LedgerModel(LedgerSettings settings, @Nullable Path kept) throws IOException {
         this.settings = settings;
         derived = new Derived(settings.seed());
         generator = new SyntheticLedger(settings);
-        entriesPerBlock = 2 * settings.maxPayments() + 8;
-        newestEntries = new AtomicIntegerArray(settings.accounts());
+        newestEntries = new AtomicLongArray(settings.accounts());
+        file = ModelFile.open(kept, settings);
     }
 
-    /** About how much heap a model of that many blocks takes. */
-    public static long heapBytes(LedgerSettings settings, long blocks) {
-        long perBlock = BYTES_PER_BLOCK + (long) BYTES_PER_PAYMENT * settings.meanPayments();
-        return (long) BYTES_PER_ACCOUNT * settings.accounts() + blocks * perBlock;
+    /** About how much heap a model takes. */
+    public static long heapBytes(LedgerSettings settings) {
+        return (long) HEAP_BYTES_PER_ACCOUNT * settings.accounts();
+    }
+
+    /** About how much disk a model of that many blocks takes. */
+    public static long fileBytes(LedgerSettings settings, long blocks) {
+        return blocks * FILE_BYTES_PER_PAYMENT * (settings.meanPayments() + 1);
+    }
+
+    /** Blocks that it has stay readable, but it makes no more. */
+    @Override
+    public synchronized void close() throws IOException {
+        file.close();
     }
 
     public LedgerSettings settings() {
@@ -100,9 +121,9 @@ public final class LedgerModel {
     }
 
     State stateOn(ModelBlock chain, Address address) {
-        for (int entry = newestEntry(address); entry != NO_ENTRY; entry = previous(entry)) {
+        for (long entry = newestEntry(address); entry != NO_ENTRY; entry = previous(entry)) {
             ModelBlock block = blockOf(entry);
-            int row = chain.includes(block) ? block.touches().stateRow(entry % entriesPerBlock) : -1;
+            int row = chain.includes(block) ? block.touches().stateRow((int) entry) : -1;
             if (row >= 0) {
                 return new State(
                         block.accounts().balanceUnits(row), block.accounts().nonce(row));
@@ -114,12 +135,12 @@ public final class LedgerModel {
     /** Up to {@code count} of the account's transactions, newest first, that lie before a place on the chain. */
     List<Place> historyBefore(Place end, Address address, int count) {
         var places = new ArrayList<Place>();
-        for (int entry = newestEntry(address); entry != NO_ENTRY && places.size() < count; entry = previous(entry)) {
+        for (long entry = newestEntry(address); entry != NO_ENTRY && places.size() < count; entry = previous(entry)) {
             ModelBlock block = blockOf(entry);
             if (!end.block().includes(block)) {
                 continue;
             }
-            int local = entry % entriesPerBlock;
+            int local = (int) entry;
             for (int i = block.touches().paymentCount(local) - 1; i >= 0 && places.size() < count; i--) {
                 int row = block.touches().paymentRow(local, i);
                 if (block.sequence() < end.block().sequence() || row < end.row()) {
@@ -137,17 +158,17 @@ public final class LedgerModel {
                 .orElse(-1);
     }
 
-    private int newestEntry(Address address) {
+    private long newestEntry(Address address) {
         int account = derived.account(address).orElse(Integer.MAX_VALUE);
         return account < settings.accounts() ? newestEntries.get(account) : NO_ENTRY;
     }
 
-    private ModelBlock blockOf(int entry) {
-        return blocks[entry / entriesPerBlock - 1];
+    private ModelBlock blockOf(long entry) {
+        return blocks[Words.high(entry) - 1];
     }
 
-    private int previous(int entry) {
-        return blockOf(entry).touches().previous(entry % entriesPerBlock);
+    private long previous(long entry) {
+        return blockOf(entry).touches().previous((int) entry);
     }
 
     private synchronized void extendUnlessItHas(int wanted) {
@@ -155,32 +176,49 @@ public final class LedgerModel {
         if (sequence > wanted) {
             return;
         }
-        SyntheticBlock content = generator.next();
-        var touched = IntStream.builder();
-        var touches = new Touches(content.payments(), content.accounts(), account -> {
-            touched.add(account);
-            return newestEntries.getPlain(account);
-        });
-        var block = new ModelBlock(content, sequence == 0 ? null : blocks[content.parentSequence()], touches);
-        noteCopies(block);
+        boolean stored = sequence < file.blocks();
+        ModelBlock block = stored ? readBlock() : generateBlock();
+        for (int origin : originsOfCopies(block)) {
+            blocks[origin].noteCopies(block, stored ? file.next() : file.append(blocks[origin].rowsIn(block)));
+        }
+        if (!stored) {
+            file.setBlocks(sequence + 1);
+        }
         if (sequence == blocks.length) {
             blocks = Arrays.copyOf(blocks, 2 * sequence);
         }
         blocks[sequence] = block;
         // Readers can follow an entry as soon as it is set, so the block goes in first.
-        int entry = Math.multiplyExact(sequence + 2, entriesPerBlock) - entriesPerBlock;
-        for (int account : touched.build().toArray()) {
-            newestEntries.setRelease(account, entry++);
+        for (int entry = 0; entry < block.touches().size(); entry++) {
+            newestEntries.setRelease(block.touches().account(entry), Words.pair(sequence + 1, entry));
         }
         size = sequence + 1;
     }
 
-    private void noteCopies(ModelBlock block) {
-        for (int row = 0; row < block.payments().size(); row++) {
-            long id = block.payments().id(row);
-            if (Payments.sequenceOf(id) != block.sequence()) {
-                blocks[Payments.sequenceOf(id)].noteCopy(Payments.rowOf(id), block, row);
-            }
-        }
+    private ModelBlock readBlock() {
+        var content = new Content(new Payments(file.next()), new AccountStates(file.next()));
+        return link(generator.replay(content), new Touches(file.next(), file.next()));
+    }
+
+    private ModelBlock generateBlock() {
+        SyntheticBlock made = generator.next();
+        Touches touches = Touches.of(made.payments(), made.accounts(), newestEntries::getPlain);
+        var content = new Content(
+                new Payments(file.append(made.payments().words())),
+                new AccountStates(file.append(made.accounts().words())));
+        return link(made.with(content), new Touches(file.append(touches.entries()), file.append(touches.rows())));
+    }
+
+    private ModelBlock link(SyntheticBlock content, Touches touches) {
+        return new ModelBlock(content, content.sequence() == 0 ? null : blocks[content.parentSequence()], touches);
+    }
+
+    /** The earlier blocks whose abandoned payments have come back in this one, where they precede the new ones. */
+    private static int[] originsOfCopies(ModelBlock block) {
+        return IntStream.range(0, block.payments().size())
+                .map(row -> Payments.sequenceOf(block.payments().id(row)))
+                .takeWhile(origin -> origin != block.sequence())
+                .distinct()
+                .toArray();
     }
 }

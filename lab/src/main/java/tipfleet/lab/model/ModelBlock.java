@@ -1,12 +1,14 @@
 package tipfleet.lab.model;
 
-import java.util.Arrays;
+import java.nio.LongBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.lab.synthetic.AccountStates;
 import tipfleet.lab.synthetic.Payments;
 import tipfleet.lab.synthetic.SyntheticBlock;
+import tipfleet.lab.synthetic.Words;
 import tipfleet.protocol.ledger.BlockHeader;
 
 /** A block in the model's tree. It also stands for the chain that ends at it. */
@@ -14,9 +16,24 @@ public final class ModelBlock {
     /** A transaction's place. */
     record Place(ModelBlock block, int row) {}
 
-    /** Where this block's own payments are in a later block: a row for each of them, or -1. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Copies(ModelBlock block, int[] rows) {}
+    /** Where some of this block's own payments are in a later block. */
+    private record Copies(ModelBlock block, LongBuffer rows) {
+        /** -1 if that payment is not there. */
+        int rowOf(int ownRow) {
+            for (int low = 0, high = rows.capacity(); low < high; ) {
+                int middle = (low + high) >>> 1;
+                int found = Words.high(rows.get(middle));
+                if (found == ownRow) {
+                    return (int) rows.get(middle);
+                } else if (found < ownRow) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return -1;
+        }
+    }
 
     private final SyntheticBlock content;
     private final long height;
@@ -67,14 +84,19 @@ public final class ModelBlock {
         return touches;
     }
 
-    /** Notes that a payment first seen in this block is also in a later one. Later blocks must come in order. */
-    void noteCopy(int ownRow, ModelBlock later, int laterRow) {
-        if (copies.isEmpty() || !copies.getLast().block().equals(later)) {
-            int[] rows = new int[payments().size()];
-            Arrays.fill(rows, -1);
-            copies.add(new Copies(later, rows));
-        }
-        copies.getLast().rows()[ownRow] = laterRow;
+    /** Notes where a later block has payments that were first seen in this one, as {@link #rowsIn} gave them. */
+    void noteCopies(ModelBlock later, LongBuffer rows) {
+        copies.add(new Copies(later, rows));
+    }
+
+    /** This block's row and the later block's, for each payment first seen here that is there too, rising. */
+    LongBuffer rowsIn(ModelBlock later) {
+        Payments theirs = later.payments();
+        return LongBuffer.wrap(IntStream.range(0, theirs.size())
+                .filter(row -> Payments.sequenceOf(theirs.id(row)) == sequence())
+                .mapToLong(row -> Words.pair(Payments.rowOf(theirs.id(row)), row))
+                .sorted()
+                .toArray());
     }
 
     /** Where a payment first seen in this block is on the given chain, if anywhere. */
@@ -84,8 +106,9 @@ public final class ModelBlock {
             return new Place(this, ownRow);
         }
         for (Copies copy : copies) {
-            if (chain.includes(copy.block()) && copy.rows()[ownRow] >= 0) {
-                return new Place(copy.block(), copy.rows()[ownRow]);
+            int row = chain.includes(copy.block()) ? copy.rowOf(ownRow) : -1;
+            if (row >= 0) {
+                return new Place(copy.block(), row);
             }
         }
         return null;

@@ -1,35 +1,46 @@
 package tipfleet.lab.synthetic;
 
-/** The balances and nonces of some accounts, in columns. */
+import java.nio.LongBuffer;
+
+/** The balances and nonces of some accounts, packed row by row. */
 public final class AccountStates {
-    private final int[] accounts;
-    private final long[] balances;
-    private final int[] nonces;
+    private static final int ACCOUNT_AND_NONCE = 0;
+    private static final int BALANCE = 1;
+    private static final int WORDS = 2;
+
+    private final LongBuffer words;
+
+    /** Reads rows that {@link #words} gave. */
+    public AccountStates(LongBuffer words) {
+        this.words = words;
+    }
 
     /** Copies the given accounts out of the state of all accounts. */
     AccountStates(int[] accounts, long[] allBalances, int[] allNonces) {
-        this.accounts = accounts;
-        balances = new long[accounts.length];
-        nonces = new int[accounts.length];
-        for (int i = 0; i < accounts.length; i++) {
-            balances[i] = allBalances[accounts[i]];
-            nonces[i] = allNonces[accounts[i]];
+        this(LongBuffer.allocate(WORDS * accounts.length));
+        for (int row = 0; row < accounts.length; row++) {
+            words.put(WORDS * row + ACCOUNT_AND_NONCE, Words.pair(accounts[row], allNonces[accounts[row]]));
+            words.put(WORDS * row + BALANCE, allBalances[accounts[row]]);
         }
     }
 
+    public LongBuffer words() {
+        return words.asReadOnlyBuffer();
+    }
+
     public int size() {
-        return accounts.length;
+        return words.capacity() / WORDS;
     }
 
     public int account(int row) {
-        return accounts[row];
+        return Words.high(words.get(WORDS * row + ACCOUNT_AND_NONCE));
     }
 
     public long balanceUnits(int row) {
-        return balances[row];
+        return words.get(WORDS * row + BALANCE);
     }
 
     public int nonce(int row) {
-        return nonces[row];
+        return (int) words.get(WORDS * row + ACCOUNT_AND_NONCE);
     }
 }

@@ -49,6 +49,14 @@ final class Bank {
         }
     }
 
+    /** Has the effect of applying the block that left these states. */
+    void restore(AccountStates states) {
+        for (int row = 0; row < states.size(); row++) {
+            balances[states.account(row)] = states.balanceUnits(row);
+            nonces[states.account(row)] = states.nonce(row);
+        }
+    }
+
     /** The state of the accounts that the block just applied has changed. */
     AccountStates changedBy(Payments payments, boolean firstBlock) {
         var changed = IntStream.builder().add(FEE_COLLECTOR);

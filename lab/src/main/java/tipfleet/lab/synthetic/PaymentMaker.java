@@ -35,20 +35,34 @@ final class PaymentMaker {
         int spread = settings.maxPayments() - settings.meanPayments();
         int count = settings.meanPayments() + random.nextInt(-spread, spread + 1);
         var payments = new Payments(count);
-        // Old payments fill only part of a block, so that many of them land at another height.
-        int roomForOld = Math.ceilDiv(2 * count, 3);
-        while (payments.size() < roomForOld && !abandoned.isEmpty()) {
-            includeAgain(payments, abandoned.getFirst(), abandonedRow++);
-            if (abandonedRow == abandoned.getFirst().size()) {
-                abandoned.removeFirst();
-                abandonedRow = 0;
-            }
+        while (payments.size() < roomForOld(count) && !abandoned.isEmpty()) {
+            includeAgain(payments, abandoned.getFirst(), abandonedRow);
+            passOffer();
         }
         while (!payments.isFull()) {
             addNew(payments, sequence, random);
             bank.apply(payments, payments.size() - 1);
         }
         return payments;
+    }
+
+    /** Passes over the offers that {@link #fill} went through when it made these payments. */
+    void skip(Payments made) {
+        for (int found = 0; found < roomForOld(made.size()) && !abandoned.isEmpty(); passOffer()) {
+            found += abandoned.getFirst().id(abandonedRow) == made.id(found) ? 1 : 0;
+        }
+    }
+
+    /** Old payments fill only part of a block, so that many of them land at another height. */
+    private static int roomForOld(int count) {
+        return Math.ceilDiv(2 * count, 3);
+    }
+
+    private void passOffer() {
+        if (++abandonedRow == abandoned.getFirst().size()) {
+            abandoned.removeFirst();
+            abandonedRow = 0;
+        }
     }
 
     /** A payment comes back only with the nonce that it had, which also keeps it from being on one chain twice. */

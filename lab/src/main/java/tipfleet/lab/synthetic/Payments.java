@@ -1,5 +1,10 @@
 package tipfleet.lab.synthetic;
 
+import static tipfleet.lab.synthetic.Words.high;
+import static tipfleet.lab.synthetic.Words.pair;
+
+import java.nio.LongBuffer;
+
 /**
  * One block's payments, packed row by row so that reading one costs a single cache miss: 24 bytes a payment. Only the
  * generator adds rows.
@@ -15,11 +20,21 @@ public final class Payments {
 
     private static final int WORDS = 3;
 
-    private final long[] words;
+    private final LongBuffer words;
     private int size;
 
     Payments(int capacity) {
-        words = new long[WORDS * capacity];
+        words = LongBuffer.allocate(WORDS * capacity);
+    }
+
+    /** Reads rows that {@link #words} gave. */
+    public Payments(LongBuffer words) {
+        this.words = words;
+        size = words.capacity() / WORDS;
+    }
+
+    public LongBuffer words() {
+        return words.asReadOnlyBuffer();
     }
 
     /** A payment is named after the place where it first appeared, and keeps that id when a fork moves it. */
@@ -37,13 +52,13 @@ public final class Payments {
 
     void add(long id, int sender, int recipient, int valueUnits, int nonce, boolean succeeded) {
         int at = WORDS * size++;
-        words[at + ID] = id;
-        words[at + SENDER_AND_RECIPIENT] = pair(sender, recipient);
-        words[at + VALUE_AND_NONCE] = pair(valueUnits, nonce) | (succeeded ? 0 : Long.MIN_VALUE);
+        words.put(at + ID, id);
+        words.put(at + SENDER_AND_RECIPIENT, pair(sender, recipient));
+        words.put(at + VALUE_AND_NONCE, pair(valueUnits, nonce) | (succeeded ? 0 : Long.MIN_VALUE));
     }
 
     boolean isFull() {
-        return WORDS * size == words.length;
+        return WORDS * size == words.capacity();
     }
 
     public int size() {
@@ -51,34 +66,26 @@ public final class Payments {
     }
 
     public long id(int row) {
-        return words[WORDS * row + ID];
+        return words.get(WORDS * row + ID);
     }
 
     public int sender(int row) {
-        return high(words[WORDS * row + SENDER_AND_RECIPIENT]);
+        return high(words.get(WORDS * row + SENDER_AND_RECIPIENT));
     }
 
     public int recipient(int row) {
-        return (int) words[WORDS * row + SENDER_AND_RECIPIENT];
+        return (int) words.get(WORDS * row + SENDER_AND_RECIPIENT);
     }
 
     public int valueUnits(int row) {
-        return high(words[WORDS * row + VALUE_AND_NONCE]) & Integer.MAX_VALUE;
+        return high(words.get(WORDS * row + VALUE_AND_NONCE)) & Integer.MAX_VALUE;
     }
 
     public int nonce(int row) {
-        return (int) words[WORDS * row + VALUE_AND_NONCE];
+        return (int) words.get(WORDS * row + VALUE_AND_NONCE);
     }
 
     public boolean succeeded(int row) {
-        return words[WORDS * row + VALUE_AND_NONCE] >= 0;
-    }
-
-    private static long pair(int high, int low) {
-        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
-    }
-
-    private static int high(long pair) {
-        return (int) (pair >>> Integer.SIZE);
+        return words.get(WORDS * row + VALUE_AND_NONCE) >= 0;
     }
 }

@@ -31,6 +31,11 @@ public record SyntheticBlock(
         return name.sequence();
     }
 
+    /** The same block, with its content in another place. */
+    public SyntheticBlock with(SyntheticLedger.Content copy) {
+        return new SyntheticBlock(name, parentSequence, header, delay, fork, copy.payments(), copy.accounts());
+    }
+
     /** Spells the block out, as it is published. */
     public Block toBlock() {
         var derived = new Derived(name.settings().seed());

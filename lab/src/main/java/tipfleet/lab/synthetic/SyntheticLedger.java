@@ -2,6 +2,8 @@ package tipfleet.lab.synthetic;
 
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -31,7 +33,26 @@ public final class SyntheticLedger {
         maker = new PaymentMaker(settings, bank);
     }
 
+    /** What a block holds. */
+    public record Content(Payments payments, AccountStates accounts) {}
+
     public SyntheticBlock next() {
+        return next(random -> {
+            Payments payments = maker.fill(sequence, random);
+            return new Content(payments, bank.changedBy(payments, sequence == 0));
+        });
+    }
+
+    /** Like {@link #next}, and many times quicker, given the content that an earlier generator made for this block. */
+    public SyntheticBlock replay(Content known) {
+        return next(_ -> {
+            maker.skip(known.payments());
+            bank.restore(known.accounts());
+            return known;
+        });
+    }
+
+    private SyntheticBlock next(Function<RandomGenerator, Content> filler) {
         var random = new SplittableRandom(Mix.of(settings.seed(), sequence));
         SyntheticBlock parent = head;
         Duration delay = Duration.ZERO;
@@ -46,8 +67,9 @@ public final class SyntheticLedger {
         forkBlocksLeft = Math.max(0, forkBlocksLeft - 1);
         elapsedMillis += delay.toMillis();
 
+        Content content = filler.apply(random);
+        Payments payments = content.payments();
         var name = new SyntheticName(settings, sequence++);
-        Payments payments = maker.fill(name.sequence(), random);
         var header = new BlockHeader(
                 parent == null ? FIRST_HEIGHT : parent.header().height() + 1,
                 name.hash(),
@@ -55,8 +77,7 @@ public final class SyntheticLedger {
                 FIRST_TIME_SECONDS + elapsedMillis / 1000,
                 payments.size());
         int parentSequence = parent == null ? -1 : parent.sequence();
-        var block = new SyntheticBlock(
-                name, parentSequence, header, delay, fork, payments, bank.changedBy(payments, parent == null));
+        var block = new SyntheticBlock(name, parentSequence, header, delay, fork, payments, content.accounts());
         branches.add(block);
         head = block;
         return block;

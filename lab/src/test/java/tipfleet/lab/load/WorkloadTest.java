@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tipfleet.lab.model.ExpectedAnswer;
 import tipfleet.lab.model.LedgerModel;
@@ -21,9 +23,13 @@ class WorkloadTest {
     private static final int DRAWS = 100_000;
     private static final Workload STANDARD = Workload.standard(10_000, Duration.ofSeconds(10), Duration.ZERO);
 
+    @AutoClose
     private final LedgerModel model =
-            new LedgerModel(LedgerSettings.of(1, 50_000, Duration.ofSeconds(2)).withForkPercent(0));
+            new LedgerModel(LedgerSettings.of(1, 50_000, Duration.ofSeconds(2)).withForkPercent(0), null);
+
     private final ModelBlock tip = model.block(200);
+
+    WorkloadTest() throws IOException {}
 
     @Test
     void theStandardMixHasItsShares() {

@@ -3,6 +3,8 @@ package tipfleet.lab.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,7 +12,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.synthetic.Derived;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Payments;
@@ -29,9 +34,21 @@ class AnswerCheckerTest {
     private static final Query BUSY_HISTORY = new Query.History(NAMES.address(0), 3, null);
 
     private final PlainLedger plain = new PlainLedger(SETTINGS, BLOCKS);
-    private final LedgerModel model = new LedgerModel(SETTINGS);
-    private final AnswerChecker checker = new AnswerChecker(model);
     private final Random random = new Random(1);
+    private AnswerChecker checker;
+
+    @AutoClose
+    private LedgerModel model;
+
+    /** The first half of the blocks come from the file that an earlier model left, and the rest are generated. */
+    @BeforeEach
+    void openModel(@TempDir Path folder) throws IOException {
+        try (var earlier = new LedgerModel(SETTINGS, folder.resolve("model"))) {
+            earlier.block(BLOCKS / 2);
+        }
+        model = new LedgerModel(SETTINGS, folder.resolve("model"));
+        checker = new AnswerChecker(model);
+    }
 
     @Test
     void theModelAgreesWithAPlainScanAtEveryBlockOfEveryBranch() {
