@@ -41,7 +41,7 @@ public final class CoordinatorLinks implements AutoCloseable {
     private final AddressBook book;
     private final SeatDialers dialers;
 
-    private <U, M, D extends Downlink<M>> CoordinatorLinks(
+    <U, M, D extends Downlink<M>> CoordinatorLinks(
             Network network,
             EventLoopGroup loops,
             Seats seats,

@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.PollReply;
+import tipfleet.protocol.roster.RosterUpdate;
 
 /** What a coordinator node sends on a link: a message of the protocol, or news of nodes that have been replaced. */
 public interface Downlink<M> {
@@ -15,4 +17,12 @@ public interface Downlink<M> {
     record ForReplica(@Nullable ToReplica message, List<Move> moves) implements Downlink<ToReplica> {}
 
     record ForFeed(@Nullable ToFeed message, List<Move> moves) implements Downlink<ToFeed> {}
+
+    record ForGateway(@Nullable RosterUpdate message, List<Move> moves) implements Downlink<RosterUpdate> {}
+
+    record ForPoller(@Nullable Reply message, List<Move> moves) implements Downlink<ForPoller.Reply> {
+        /** Nearly every reply repeats the last on its link, and then only the poll's number is given. */
+        public record Reply(
+                long poll, @Nullable String node, @Nullable PollReply changed) {}
+    }
 }

@@ -1,0 +1,51 @@
+package tipfleet.runtime.control;
+
+import io.netty.channel.EventLoop;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.roster.Roster;
+import tipfleet.protocol.roster.RosterUpdate;
+import tipfleet.runtime.control.Downlink.ForGateway;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Service;
+
+/** How a gateway learns the replicas: every coordinator node sends the roster that it has, and the newest counts. */
+public final class RosterLinks implements AutoCloseable {
+    /** Nothing is sent up. A roster of 5,000 replicas with long names takes about 2 MB. */
+    public static final Service<Boolean, ForGateway> SERVICE =
+            Service.of("roster/1", Boolean.class, ForGateway.class, 4 << 20);
+
+    private final Map<Outbox<Boolean>, Roster> copies = new HashMap<>();
+    private final Consumer<Roster> listener;
+    private final CoordinatorLinks links;
+    private long shownVersion;
+
+    private RosterLinks(Network network, EventLoop loop, Seats seats, Consumer<Roster> listener) {
+        this.listener = listener;
+        this.links = new CoordinatorLinks(network, loop, seats, SERVICE, this::updated, copies::remove);
+    }
+
+    /** The listener runs on the loop with each new roster, and must not block. The last one stands during an outage. */
+    public static RosterLinks start(Network network, EventLoop loop, Seats seats, Consumer<Roster> listener) {
+        return new RosterLinks(network, loop, seats, listener);
+    }
+
+    @Override
+    public void close() {
+        links.close();
+    }
+
+    private void updated(Outbox<Boolean> node, RosterUpdate update) {
+        copies.put(node, copies.getOrDefault(node, Roster.EMPTY).apply(update));
+        Roster newest = copies.values().stream()
+                .max(Comparator.comparingLong(Roster::version))
+                .orElseThrow();
+        if (newest.version() != shownVersion && newest.version() > 0) {
+            shownVersion = newest.version();
+            listener.accept(newest);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package tipfleet.runtime.control;
+
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.poll.PollReply;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.poll.TipPoller;
+import tipfleet.runtime.control.Downlink.ForPoller;
+import tipfleet.runtime.net.Link;
+import tipfleet.runtime.net.LinkHandler;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.net.Service;
+import tipfleet.runtime.os.DeadlineTimer;
+import tipfleet.runtime.os.Lifecycle;
+
+/**
+ * Runs a process's {@link TipPoller} over links to every coordinator node. Any thread may use it.
+ *
+ * <p>A request takes a {@link #ticket} once it has arrived, and waits until the {@link #latest} result covers it. Neither
+ * call allocates, and only the first ticket for each poll wakes the polling loop.
+ */
+public final class TipPolls implements AutoCloseable {
+    /** A poll is just its number. */
+    public static final Service<Long, ForPoller> SERVICE = Service.of("poll/1", Long.class, ForPoller.class, 1 << 16);
+
+    private static final Logger LOG = LoggerFactory.getLogger(TipPolls.class);
+
+    private final EventLoop loop;
+    private final AddressBook book;
+    private final SeatDialers dialers;
+    private final TipPoller poller;
+    private final DeadlineTimer timer;
+    private final Map<String, Link<Long>> links = new HashMap<>();
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final AtomicLong wanted = new AtomicLong();
+    private final Runnable wake;
+
+    private volatile long nextPoll = 1;
+    private volatile PollResult latest = PollResult.NONE;
+
+    private TipPolls(Network network, EventLoop loop, Seats seats) {
+        this.loop = loop;
+        book = new AddressBook(seats);
+        poller = new TipPoller(book.seats(), new Host());
+        timer = new DeadlineTimer(loop, poller::nextDeadlineNanos, poller::tick);
+        wake = Lifecycle.orCrash(() -> timer.run(now -> poller.want(wanted.get(), now)));
+        dialers = new SeatDialers(
+                book,
+                book.seats(),
+                (seat, node) -> network.dial(loop, Ports.internal(node), SERVICE, new Replies(seat)));
+    }
+
+    public static TipPolls start(Network network, EventLoop loop, Seats seats) {
+        TipPolls polls = new TipPolls(network, loop, seats);
+        polls.dialers.refresh();
+        return polls;
+    }
+
+    /** A ticket for every request that has arrived by now. A result will cover it within {@link TipPoller#MAX_WAIT}. */
+    public long ticket() {
+        long ticket = nextPoll;
+        if (wanted.get() < ticket && wanted.getAndAccumulate(ticket, Math::max) < ticket && !loop.isShuttingDown()) {
+            loop.execute(wake);
+        }
+        return ticket;
+    }
+
+    public PollResult latest() {
+        return latest;
+    }
+
+    /** The listener runs on the polling loop after each change of {@link #latest}, and must not block. */
+    public void onResult(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void close() {
+        dialers.close();
+    }
+
+    private final class Host implements TipPoller.Host {
+        @Override
+        public void pollBegins(long poll) {
+            nextPoll = poll + 1;
+        }
+
+        @Override
+        public void ask(String node, long poll) {
+            Link<Long> link = links.get(node);
+            if (link != null) {
+                link.send(poll);
+            }
+        }
+
+        @Override
+        public void decided(PollResult result) {
+            latest = result;
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Hears the node at one address. It has one link at a time, on which the first reply is given in full. */
+    private final class Replies implements LinkHandler<ForPoller, Long> {
+        private final String seat;
+        private @Nullable PollReply lastReply;
+
+        Replies(String seat) {
+            this.seat = seat;
+        }
+
+        @Override
+        public void opened(Link<Long> link) {
+            lastReply = null;
+            links.put(seat, link);
+            timer.run(now -> poller.linkChanged(seat, true, now));
+        }
+
+        @Override
+        public void received(Link<Long> link, ForPoller downlink) {
+            ForPoller.Reply message = downlink.message();
+            if (message == null) {
+                if (book.learn(downlink.moves())) {
+                    dialers.refresh();
+                }
+                return;
+            }
+            if (message.changed() != null) {
+                lastReply = seat.equals(message.node()) ? message.changed() : misplaced(message.node());
+            }
+            PollReply reply = lastReply;
+            if (reply != null && link.equals(links.get(seat))) {
+                timer.run(now -> poller.replied(seat, message.poll(), reply, now));
+            }
+        }
+
+        @Override
+        public void closed(Link<Long> link) {
+            if (links.remove(seat, link)) {
+                timer.run(now -> poller.linkChanged(seat, false, now));
+            }
+        }
+
+        /** One node must not count twice towards a majority. */
+        private PollReply misplaced(@Nullable String node) {
+            if (lastReply == null) {
+                LOG.warn("ignoring the coordinator node at {}: it is {}, not {}", book.endpoint(seat), node, seat);
+            }
+            return new PollReply(null, false, 0);
+        }
+    }
+}
