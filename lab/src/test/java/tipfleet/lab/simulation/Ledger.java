@@ -165,7 +165,8 @@ final class Ledger {
                 unregistered.clear();
                 head = chain.head().block();
             }
-            case WRONG_HEIGHT, CONFLICTING_BLOCK -> throw new AssertionError("a sound block was judged " + verdict);
+            case HEAD_MOVED, TOO_MANY_STAGED, WRONG_MARKS, WRONG_HEIGHT, CONFLICTING_BLOCK ->
+                throw new AssertionError("a sound block was judged " + verdict);
         }
     }
 

@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -139,6 +140,20 @@ final class Intake {
                         "fork_too_deep",
                         "block %s does not descend from the blocks that are final, up to height %d"
                                 .formatted(block, ChainViews.finalHeight(chain)));
+            case WRONG_MARKS ->
+                ApiException.badRequest(
+                        "safe, finalized: neither may be above the block, nor finalized above safe; a mark that is left out is the parent's");
+            case HEAD_MOVED ->
+                new ApiException(
+                        409,
+                        "head_moved",
+                        "the head is not the block that after names; read /v1/ledger, and decide again");
+            case TOO_MANY_STAGED ->
+                new ApiException(
+                        409,
+                        "too_many_staged",
+                        "block %s would make a run of more than %d staged blocks, or one too large for the replicas' disks; post it as the head"
+                                .formatted(block, PostRules.MAX_STAGED_RUN));
             case TOO_FAR_AHEAD ->
                 new ApiException(
                         429,

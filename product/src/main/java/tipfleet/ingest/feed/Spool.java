@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
@@ -89,8 +90,7 @@ final class Spool {
 
     /** Deletes the files that nobody needs. The chain may be a moment old: what is newer is still in doubt. */
     synchronized void sweep(Chain chain) {
-        Set<Hash> unsettled =
-                chain.blocks().stream().map(entry -> entry.block().digest()).collect(Collectors.toSet());
+        Set<Hash> unsettled = chain.unsettled().stream().map(BlockInfo::digest).collect(Collectors.toSet());
         long nowNanos = clock.getAsLong();
         entries.entrySet().removeIf(named -> {
             Entry entry = named.getValue();

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
 
@@ -17,13 +19,23 @@ import tipfleet.protocol.ledger.Hash;
  *                                9 - 10      the successors of the tip are 9 and 10, never 6
  * </pre>
  *
- * <p>The tree stays small whatever the ledger does: the fork window below the tip, a limit ahead of it, and
- * {@link #MAX_ABANDONED_TIPS} and {@link #MAX_DEAD_BLOCKS} beside it.
+ * <p>Staged blocks wait in a list apart. When one of them or its child becomes the head, the run below it joins the
+ * tree in the same event, marked as skipped, so the tip crosses the whole branch in one step:
+ *
+ * <pre>
+ *   root - 5 - 6 - 7                         root - 5 - 6 - 7
+ *           \                        ==>             \
+ *            a - b  (staged)                          (5) - (5) - 10      the only successor is 10
+ * </pre>
+ *
+ * <p>The tree stays small whatever the ledger does: the fork window below the tip, the limits of {@link PostRules}
+ * ahead of it, and {@link #MAX_DEAD_BLOCKS} beside it.
  *
  * @param version the number of events applied
  * @param root the newest final block, or the first block's parent while none is final; null before the first block
- * @param blocks the tree, oldest first, so the last is the head
- * @param lastFork the order of the newest block that was not a child of the head. While it stays the same, the head's
+ * @param blocks the tree, parents first, and the last is the head
+ * @param staged the blocks that hang from the tree or the root without being spent, parents first
+ * @param lastFork the order of the newest head that did not descend from the one before. While it stays the same, the head's
  *     branch only grows
  * @param recentSettled the last entries of the settled log, which has {@code settledCount} in all
  * @param replicas how many the coordinator knew when the head was registered, for one that has lost its roster
@@ -32,17 +44,15 @@ public record Chain(
         long version,
         @Nullable Root root,
         List<Registered> blocks,
+        List<Staged> staged,
         @Nullable Tip tip,
         long lastFork,
         long settledCount,
         List<Settled> recentSettled,
         int replicas) {
-    public static final Chain EMPTY = new Chain(0, null, List.of(), null, 0, 0, List.of(), 0);
+    public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of(), 0);
 
-    /** Served blocks are never forgotten, so with this many abandoned ones forks are refused until some settle. */
-    static final int MAX_ABANDONED_TIPS = 256;
-
-    /** Beyond this many blocks that were never served and are off the head's branch, the oldest are forgotten. */
+    /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
     static final int MAX_DEAD_BLOCKS = 128;
 
     /** A replica that falls further behind than this reads the settled log from a peer. */
@@ -52,7 +62,11 @@ public record Chain(
     private static final int MAX_RECENT_SETTLED = 2_048;
 
     /** The block that the tree hangs from. */
-    public record Root(long height, Hash hash) {}
+    public record Root(long height, Hash hash, Finality finality) {
+        public Root {
+            finality = Finality.orNone(finality);
+        }
+    }
 
     /** Tells apart two chains of one version, of which one comes from a history that the coordinator has lost. */
     public record Mark(
@@ -60,6 +74,7 @@ public record Chain(
 
     public Chain {
         blocks = List.copyOf(blocks);
+        staged = List.copyOf(staged);
         recentSettled = List.copyOf(recentSettled);
     }
 
@@ -93,7 +108,7 @@ public record Chain(
     /** This chain in the place of another. It counts as a fork, since orders that meant the other's blocks are void. */
     public Chain replacing(Chain other) {
         long next = Math.max(version, other.version) + 1;
-        return new Chain(next, root, blocks, tip, next, settledCount, recentSettled, replicas);
+        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled, replicas);
     }
 
     /** Looks in the tree. */
@@ -106,14 +121,24 @@ public record Chain(
         return null;
     }
 
-    /** Looks in the tree and among the recently settled blocks. */
+    public @Nullable Staged findStaged(Hash hash) {
+        for (Staged entry : staged) {
+            if (entry.hash().equals(hash)) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
+    /** Looks in the tree, and among the staged and the recently settled blocks. */
     public @Nullable BlockInfo known(Hash hash) {
         Registered entry = find(hash);
         if (entry != null) {
             return entry.block();
         }
-        return recentSettled.stream()
-                .map(Settled::block)
+        return Stream.concat(
+                        staged.stream().map(Staged::block),
+                        recentSettled.stream().map(Settled::block))
                 .filter(block -> block.hash().equals(hash))
                 .findFirst()
                 .orElse(null);
@@ -132,6 +157,24 @@ public record Chain(
         return branch.reversed();
     }
 
+    /** A staged block and its staged ancestors, oldest first; empty for any other hash. */
+    public List<Staged> stagedRun(Hash hash) {
+        List<Staged> run = new ArrayList<>();
+        for (Staged entry = findStaged(hash);
+                entry != null;
+                entry = findStaged(entry.block().parent())) {
+            run.add(entry);
+        }
+        return run.reversed();
+    }
+
+    /** The blocks of the tree, and then the staged ones. */
+    public List<BlockInfo> unsettled() {
+        return Stream.concat(
+                        blocks.stream().map(Registered::block), staged.stream().map(Staged::block))
+                .toList();
+    }
+
     public List<Registered> headBranch() {
         return blocks.isEmpty() ? List.of() : branch(blocks.getLast().hash());
     }
@@ -140,16 +183,21 @@ public record Chain(
         return tip == null ? List.of() : branch(tip.block().hash());
     }
 
-    /** The blocks that may become the next tip, oldest first: those on the head's branch that are newer than the tip. */
+    /** The blocks that may become the next tip, oldest first: those on the head's branch that have been the head since the tip was. */
     public List<Registered> successors() {
         long tipOrder = tipOrder();
-        return headBranch().stream().filter(entry -> entry.order() > tipOrder).toList();
+        return headBranch().stream()
+                .filter(entry -> entry.order() > tipOrder)
+                .filter(entry -> !entry.skipped())
+                .toList();
     }
 
-    /** The blocks that are newer than the tip, on any branch, oldest first. */
+    /** The blocks that have been the head since the tip was, on any branch, oldest first. */
     public List<Registered> newerThanTip() {
         long tipOrder = tipOrder();
-        return blocks.stream().filter(entry -> entry.order() > tipOrder).toList();
+        return blocks.stream()
+                .filter(entry -> entry.order() > tipOrder && !entry.skipped())
+                .toList();
     }
 
     /** The blocks that must be kept for ever, as far as this chain remembers them. */
@@ -158,37 +206,6 @@ public record Chain(
         recentSettled.forEach(entry -> served.add(entry.block()));
         blocks.stream().filter(Registered::served).forEach(entry -> served.add(entry.block()));
         return served;
-    }
-
-    /**
-     * Says what registering the block would do. The limit counts heights, not blocks, so a fork always has room,
-     * however long the tip has been held. It is waived when the tip is the head, since waiting would not help
-     * then: the ledger is returning to a long branch that it had abandoned.
-     */
-    public Verdict judge(BlockInfo block, int maxAhead) {
-        BlockInfo known = known(block.hash());
-        if (known != null) {
-            return known.equals(block) ? Verdict.KNOWN : Verdict.CONFLICTING_BLOCK;
-        }
-        if (root == null) {
-            return block.hash().equals(block.parent()) ? Verdict.CONFLICTING_BLOCK : Verdict.REGISTERED;
-        }
-        if (block.hash().equals(root.hash())) {
-            return Verdict.CONFLICTING_BLOCK;
-        }
-        Registered parent = find(block.parent());
-        if (parent == null && !block.parent().equals(root.hash())) {
-            boolean belowRoot = settledCount > 0 && block.height() - 1 <= root.height();
-            return belowRoot || known(block.parent()) != null ? Verdict.FORK_TOO_DEEP : Verdict.UNKNOWN_PARENT;
-        }
-        if (block.height() - 1 != (parent == null ? root.height() : parent.height())) {
-            return Verdict.WRONG_HEIGHT;
-        }
-        long ahead = block.height() - (tip == null ? root.height() : tip.block().height());
-        if (ahead > maxAhead && !successors().isEmpty()) {
-            return Verdict.TOO_FAR_AHEAD;
-        }
-        return forks(block) && abandonedTips() >= MAX_ABANDONED_TIPS ? Verdict.FORK_TOO_DEEP : Verdict.REGISTERED;
     }
 
     /** The event that makes a successor the tip. The final height never falls, even when a fork lowers the tip. */
@@ -200,47 +217,106 @@ public record Chain(
                 Math.min(applied, settledCount));
     }
 
-    /** Applies an event that {@link #judge} allowed or {@link #moveTip} made, at this version. */
+    /** Applies an event that {@link PostRules} allowed or {@link #moveTip} made, at this version. */
     public Chain apply(ChainEvent event) {
         return switch (event) {
-            case ChainEvent.BlockRegistered(BlockInfo block, int known) -> withBlock(block, known);
+            case ChainEvent.BlockRegistered(BlockInfo block, Finality given, int known) ->
+                withHead(block, given, known);
+            case ChainEvent.BlockStaged(BlockInfo block, Finality given) -> withStaged(block, given);
             case ChainEvent.TipMoved(Hash block, long finalHeight, long applied) ->
                 withTip(block, finalHeight, applied);
         };
     }
 
-    private Chain withBlock(BlockInfo block, int known) {
-        long order = version + 1;
-        List<Registered> tree = new ArrayList<>(blocks);
-        tree.add(new Registered(block, order, false));
-        if (forks(block)) {
-            forgetDeadBlocks(tree, branch(block.parent()));
-        }
-        Root base = root == null ? new Root(block.height() - 1, block.parent()) : root;
-        return new Chain(order, base, tree, tip, forks(block) ? order : lastFork, settledCount, recentSettled, known);
+    boolean isHead(Hash hash) {
+        return !blocks.isEmpty() && blocks.getLast().hash().equals(hash);
     }
 
-    /** Forgets whole subtrees, so that every block left has its parent. */
-    private void forgetDeadBlocks(List<Registered> tree, List<Registered> headAncestors) {
-        List<Registered> dead = new ArrayList<>(blocks);
-        dead.removeIf(entry -> entry.served() || headAncestors.contains(entry));
-        while (dead.size() > MAX_DEAD_BLOCKS) {
-            Set<Hash> doomed = withDescendants(dead.getFirst().hash());
-            dead.removeIf(entry -> doomed.contains(entry.hash()));
-            tree.removeIf(entry -> doomed.contains(entry.hash()));
+    /** Whether making this block the head would leave the present head's branch. */
+    boolean forks(BlockInfo block) {
+        return !blocks.isEmpty() && !isHead(forkPoint(block));
+    }
+
+    /** The marks of a block that others can hang from; none for any other hash. */
+    Finality finalityOf(Hash hash) {
+        Registered spent = find(hash);
+        Staged waiting = findStaged(hash);
+        if (spent != null) {
+            return spent.finality();
+        } else if (waiting != null) {
+            return waiting.finality();
         }
+        return root != null && root.hash().equals(hash) ? root.finality() : Finality.NONE;
+    }
+
+    /** The block's nearest ancestor that is not staged. */
+    private Hash forkPoint(BlockInfo block) {
+        List<Staged> run = stagedRun(block.parent());
+        return (run.isEmpty() ? block : run.getFirst().block()).parent();
+    }
+
+    private Chain withStaged(BlockInfo block, Finality given) {
+        List<Staged> waiting = new ArrayList<>(staged);
+        waiting.add(new Staged(block, given.inheriting(finalityOf(block.parent()))));
+        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled, replicas)
+                .forgettingDeadBlocks(block);
+    }
+
+    private Chain withHead(BlockInfo block, Finality given, int known) {
+        long order = version + 1;
+        List<Staged> run = stagedRun(block.parent());
+        Hash forkPoint = forkPoint(block);
+        Registered below = find(forkPoint);
+        List<Registered> tree = new ArrayList<>(blocks);
+        for (Staged entry : run) {
+            tree.add(new Registered(entry.block(), below == null ? 0 : below.order(), false, true, entry.finality()));
+        }
+        Staged earlier = findStaged(block.hash());
+        Finality finality = earlier == null ? given.inheriting(finalityOf(block.parent())) : earlier.finality();
+        tree.add(new Registered(block, order, false, false, finality));
+
+        List<Staged> waiting = root == null ? stagedAmong(withDescendants(forkPoint)) : new ArrayList<>(staged);
+        waiting.removeIf(entry -> run.contains(entry) || entry.hash().equals(block.hash()));
+        Root base = root == null ? new Root(block.height() - run.size() - 1, forkPoint, Finality.NONE) : root;
+        boolean forks = forks(block);
+        Chain grown = new Chain(
+                order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled, known);
+        return forks ? grown.forgettingDeadBlocks(block) : grown;
+    }
+
+    /** Forgets whole subtrees, so that every block left has its parent. Spares the newest block and its ancestors. */
+    private Chain forgettingDeadBlocks(BlockInfo newest) {
+        Set<Hash> dead = new LinkedHashSet<>();
+        blocks.stream().filter(entry -> !entry.served()).forEach(entry -> dead.add(entry.hash()));
+        staged.forEach(entry -> dead.add(entry.hash()));
+        headBranch().forEach(entry -> dead.remove(entry.hash()));
+        int spared = dead.size();
+        branch(forkPoint(newest)).forEach(entry -> dead.remove(entry.hash()));
+        stagedRun(newest.hash()).forEach(entry -> dead.remove(entry.hash()));
+        spared -= dead.size();
+
+        Set<Hash> doomed = new HashSet<>();
+        while (!dead.isEmpty() && dead.size() + spared > MAX_DEAD_BLOCKS) {
+            doomed.addAll(withDescendants(dead.iterator().next()));
+            dead.removeAll(doomed);
+        }
+        List<Registered> tree =
+                blocks.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
+        List<Staged> waiting =
+                staged.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
+        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, replicas);
     }
 
     private Chain withTip(Hash hash, long finalHeight, long applied) {
         Registered next = inTree(hash);
-        if (root == null || next.order() <= tipOrder() || next.height() <= finalHeight) {
+        if (root == null || next.skipped() || next.order() <= tipOrder() || next.height() <= finalHeight) {
             throw new IllegalStateException("block " + next.block() + " cannot follow the tip " + tip);
         }
         List<Registered> branch = branch(hash);
         Root base = root;
         for (Registered entry : branch) {
             if (entry.height() <= finalHeight) {
-                base = new Root(entry.height(), entry.hash());
+                base = new Root(entry.height(), entry.hash(), entry.finality());
             }
         }
         Set<Hash> survivors = withDescendants(base.hash());
@@ -252,7 +328,7 @@ public record Chain(
         for (Registered entry : blocks) {
             boolean onBranch = branch.contains(entry);
             if (survivors.contains(entry.hash())) {
-                tree.add(new Registered(entry.block(), entry.order(), onBranch || entry.served()));
+                tree.add(onBranch ? entry.asServed() : entry);
             } else if (onBranch || entry.served()) {
                 settled.add(new Settled(count++, entry.block(), !onBranch));
             }
@@ -260,23 +336,21 @@ public record Chain(
         // An entry that no replica has stored is nowhere else, and a restart of them all would lose it.
         int kept = Math.min(settled.size(), Math.clamp(count - applied, RECENT_SETTLED, MAX_RECENT_SETTLED));
         List<Settled> recent = settled.subList(settled.size() - kept, settled.size());
-        Tip moved = new Tip(epoch() + 1, next.block(), finalHeight);
-        return new Chain(version + 1, base, tree, moved, lastFork, count, recent, replicas);
+        Tip moved = new Tip(epoch() + 1, next.block(), finalHeight, next.finality());
+        return new Chain(version + 1, base, tree, stagedAmong(survivors), moved, lastFork, count, recent, replicas);
     }
 
-    private boolean forks(BlockInfo block) {
-        return !blocks.isEmpty() && !blocks.getLast().hash().equals(block.parent());
-    }
-
-    private long abandonedTips() {
-        return blocks.stream().filter(Registered::served).count() - tipBranch().size();
+    private List<Staged> stagedAmong(Set<Hash> hashes) {
+        return staged.stream()
+                .filter(entry -> hashes.contains(entry.hash()))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     private Set<Hash> withDescendants(Hash ancestor) {
         Set<Hash> family = new HashSet<>(List.of(ancestor));
-        for (Registered entry : blocks) {
-            if (family.contains(entry.block().parent())) {
-                family.add(entry.hash());
+        for (BlockInfo block : unsettled()) {
+            if (family.contains(block.parent())) {
+                family.add(block.hash());
             }
         }
         return family;

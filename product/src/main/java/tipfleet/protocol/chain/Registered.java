@@ -3,18 +3,28 @@ package tipfleet.protocol.chain;
 import tipfleet.protocol.ledger.Hash;
 
 /**
- * A block in the tree of unsettled blocks.
+ * A block in the tree of unsettled blocks. It is spent: it or a descendant has been the head.
  *
- * @param order the chain's version just after the block was registered. "Newer" always means a higher order, never a
- *     greater height, and a block is newer than all its ancestors
+ * @param order the chain's version just after the block became the head. "Newer" always means a higher order, never a
+ *     greater height. A skipped block has its parent's order, or 0 if the parent is the root, so holding half of a
+ *     branch counts for as much as holding its fork point
  * @param served whether it has been a tip or an ancestor of one, and so must be kept for ever
+ * @param skipped whether the head passed over it. The ledger never stood there, so it is never the tip
  */
-public record Registered(BlockInfo block, long order, boolean served) {
+public record Registered(BlockInfo block, long order, boolean served, boolean skipped, Finality finality) {
+    public Registered {
+        finality = Finality.orNone(finality);
+    }
+
     public Hash hash() {
         return block.hash();
     }
 
     public long height() {
         return block.height();
+    }
+
+    Registered asServed() {
+        return new Registered(block, order, true, skipped, finality);
     }
 }

@@ -6,5 +6,14 @@ package tipfleet.protocol.chain;
  * @param epoch rises by one with each new tip
  * @param finalHeight no fork replaces a block at or below this height; it may lie below the first block. It is fixed
  *     when the tip is chosen, and no block is the tip twice, so answers may depend on it
+ * @param finality the ledger's own marks as of the block
  */
-public record Tip(long epoch, BlockInfo block, long finalHeight) {}
+public record Tip(long epoch, BlockInfo block, long finalHeight, Finality finality) {
+    public Tip {
+        finality = Finality.orNone(finality);
+    }
+
+    public Tip(long epoch, BlockInfo block, long finalHeight) {
+        this(epoch, block, finalHeight, Finality.NONE);
+    }
+}

@@ -2,9 +2,9 @@ package tipfleet.protocol.chain;
 
 /** What becomes of a block that is offered to the chain. */
 public enum Verdict {
-    /** New, and now the head. */
+    /** Now the head, or newly staged, as the post asked. */
     REGISTERED,
-    /** Registered before with the same content. The head stays. */
+    /** Spent, or staged and to stay so, with the same content. Nothing changes. */
     KNOWN,
     UNKNOWN_PARENT,
     /** Not one above its parent. */
@@ -14,5 +14,11 @@ public enum Verdict {
     /** It would replace a final block, unless it is an old block that only the replicas remember. */
     FORK_TOO_DEEP,
     /** The fleet is too far behind; the same block will be accepted once the tip has moved. */
-    TOO_FAR_AHEAD
+    TOO_FAR_AHEAD,
+    /** The head is not the one that the post named. */
+    HEAD_MOVED,
+    /** Its run of staged blocks would be too long, or too large for the replicas' disks. */
+    TOO_MANY_STAGED,
+    /** A mark is above the block, or the finalized one is above the safe one. */
+    WRONG_MARKS
 }

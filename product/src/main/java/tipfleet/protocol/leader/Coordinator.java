@@ -140,7 +140,10 @@ public final class Coordinator {
             case FromFeed.Subscribe subscribe ->
                 feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), Timing.MAX_HANDOVER_LEAD);
             case FromFeed.Register register ->
-                effects.propose(leader.term(), new Command.RegisterBlock(register.block(), policy.maxAhead()));
+                effects.propose(
+                        leader.term(),
+                        new Command.RegisterBlock(
+                                register.block(), register.placement(), policy.maxAhead(), Long.MAX_VALUE));
         }
     }
 

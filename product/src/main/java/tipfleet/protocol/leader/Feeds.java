@@ -67,7 +67,7 @@ final class Feeds {
         }
         if (command instanceof Command.RegisterBlock register) {
             Verdict verdict = outcome instanceof Outcome.NotRegistered refused ? refused.verdict() : Verdict.REGISTERED;
-            links.forEach(link -> link.send(new ToFeed.Judged(term, register.block(), verdict)));
+            links.forEach(link -> link.send(new ToFeed.Judged(term, register.block(), register.placement(), verdict)));
         }
     }
 

@@ -19,7 +19,7 @@ final class StatusReport {
 
     static FleetStatus of(ReplicatedState state, Chain chain, @Nullable Leader leader, long now) {
         Map<Long, Long> heightByOrder = new HashMap<>();
-        state.chain().blocks().forEach(entry -> heightByOrder.put(entry.order(), entry.height()));
+        state.chain().blocks().forEach(entry -> heightByOrder.putIfAbsent(entry.order(), entry.height()));
         List<FleetStatus.Replica> replicas = state.roster().stream()
                 .sorted(BY_ID)
                 .map(entry -> {

@@ -1,9 +1,11 @@
 package tipfleet.protocol.log;
 
 import java.util.List;
+import java.util.Objects;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.Placement;
 
 /**
  * A log entry. It carries every setting that its outcome depends on, so nodes with different settings still agree.
@@ -19,7 +21,16 @@ public sealed interface Command {
      */
     record BeginTerm(long term, long doubt) implements Command {}
 
-    record RegisterBlock(BlockInfo block, int maxAhead) implements Command {}
+    /** A post. One that 0.4.0 logged has no placement, and asked for the head. */
+    record RegisterBlock(BlockInfo block, Placement placement, int maxAhead, long maxStagedBytes) implements Command {
+        public RegisterBlock {
+            placement = Objects.requireNonNullElse(placement, Placement.HEAD);
+        }
+
+        public RegisterBlock(BlockInfo block, int maxAhead) {
+            this(block, Placement.HEAD, maxAhead, 0);
+        }
+    }
 
     /**
      * Moves the tip, unless the ledger has forked since: replicas may have discarded the block then.

@@ -17,6 +17,8 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.LostHistory;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
 
 /** A function of the committed commands alone, so it is the same on every coordinator node. One thread owns it. */
@@ -167,10 +169,15 @@ public final class ReplicatedState {
     }
 
     private Outcome register(Command.RegisterBlock register) {
-        Verdict verdict = chain.judge(register.block(), register.maxAhead());
+        Placement placement = register.placement();
+        Verdict verdict =
+                new PostRules(register.maxAhead(), register.maxStagedBytes()).judge(chain, register.block(), placement);
         if (verdict == Verdict.REGISTERED) {
             tooDeepFork = null;
-            return advance(new ChainEvent.BlockRegistered(register.block(), roster.size()));
+            return advance(
+                    placement.staged()
+                            ? new ChainEvent.BlockStaged(register.block(), placement.finality())
+                            : new ChainEvent.BlockRegistered(register.block(), placement.finality(), roster.size()));
         }
         if (verdict == Verdict.FORK_TOO_DEEP) {
             tooDeepFork = register.block();

@@ -2,6 +2,7 @@ package tipfleet.protocol.message;
 
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Placement;
 
 /** From the feed to the coordinator node that last said that it leads. Other nodes ignore these. */
 public sealed interface FromFeed {
@@ -15,5 +16,9 @@ public sealed interface FromFeed {
     record Subscribe(Peer feed, int replicas, long chainVersion, boolean copied) implements FromFeed {}
 
     /** Safe to repeat. It goes unanswered if the leader changes. */
-    record Register(BlockInfo block) implements FromFeed {}
+    record Register(BlockInfo block, Placement placement) implements FromFeed {
+        public Register(BlockInfo block) {
+            this(block, Placement.HEAD);
+        }
+    }
 }

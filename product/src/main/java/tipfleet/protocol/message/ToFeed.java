@@ -2,6 +2,7 @@ package tipfleet.protocol.message;
 
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ChainUpdate;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
 
@@ -16,7 +17,7 @@ public sealed interface ToFeed {
     record ChainChanged(long term, ChainUpdate update, long tipStartsInNanos) implements ToFeed {}
 
     /** The committed outcome of a registration. It follows the update that it caused. */
-    record Judged(long term, BlockInfo block, Verdict verdict) implements ToFeed {}
+    record Judged(long term, BlockInfo block, Placement placement, Verdict verdict) implements ToFeed {}
 
     record AskPeers(long term, Sources sources) implements ToFeed {}
 }

@@ -13,6 +13,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
 
@@ -136,6 +137,7 @@ public record ImportPlan(
             long tipOrder = chain.tipOrder();
             int ahead = 0;
             for (Registered entry : headBranch) {
+                // The skipped blocks below the first successor are no newer than the tip, so no limit stops at them.
                 ahead += entry.order() > tipOrder ? 1 : 0;
                 if (ahead > limits.blocksAhead() || (ahead > 1 && !wanted.fits(entry.block()))) {
                     break;
@@ -143,6 +145,13 @@ public record ImportPlan(
                 wanted.add(entry.block());
             }
             served.forEach(entry -> wanted.add(entry.block()));
+        }
+        // Staged blocks are imported while there is room, so that the tip can cross their branch as soon as it is
+        // whole.
+        for (Staged entry : chain.staged()) {
+            if (wanted.fits(entry.block()) && !wanted.keepIfStored(entry.block()) && mayFetch) {
+                wanted.add(entry.block());
+            }
         }
         // The ledger may return to an abandoned branch, so its blocks stay while there is room.
         for (Registered entry : chain.blocks().reversed()) {

@@ -10,6 +10,8 @@ import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
@@ -109,13 +111,16 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                 send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), 0));
             }
             case FromFeed.Register _ when !hasQuorum -> {}
-            case FromFeed.Register(BlockInfo block) -> {
-                Verdict verdict = chain.judge(block, MAX_AHEAD);
+            case FromFeed.Register(BlockInfo block, Placement placement) -> {
+                Verdict verdict = new PostRules(MAX_AHEAD, Long.MAX_VALUE).judge(chain, block, placement);
                 if (verdict == Verdict.REGISTERED) {
-                    apply(new ChainEvent.BlockRegistered(block, 2));
+                    apply(
+                            placement.staged()
+                                    ? new ChainEvent.BlockStaged(block, placement.finality())
+                                    : new ChainEvent.BlockRegistered(block, placement.finality(), 2));
                 }
                 if (!losesAnswers) {
-                    send(new ToFeed.Judged(term, block, verdict));
+                    send(new ToFeed.Judged(term, block, placement, verdict));
                 }
             }
         }

@@ -31,11 +31,28 @@ public final class GrowingChain {
     }
 
     public Verdict offer(BlockInfo block) {
-        Verdict verdict = chain.judge(block, MAX_AHEAD);
+        return offer(block, Placement.HEAD);
+    }
+
+    public Verdict offer(BlockInfo block, Placement placement) {
+        Verdict verdict = new PostRules(MAX_AHEAD, Long.MAX_VALUE).judge(chain, block, placement);
         if (verdict == Verdict.REGISTERED) {
-            chain = chain.apply(new ChainEvent.BlockRegistered(block, 2));
+            chain = chain.apply(
+                    placement.staged()
+                            ? new ChainEvent.BlockStaged(block, placement.finality())
+                            : new ChainEvent.BlockRegistered(block, placement.finality(), 2));
         }
         return verdict;
+    }
+
+    /** Stages a line of new blocks, and returns the last. */
+    public BlockInfo stage(BlockInfo parent, int count) {
+        BlockInfo block = childOf(parent);
+        Verdict verdict = offer(block, Placement.STAGED);
+        if (verdict != Verdict.REGISTERED) {
+            throw new AssertionError(block + " was judged " + verdict);
+        }
+        return count == 1 ? block : stage(block, count - 1);
     }
 
     /** Registers a new child, or a first block if the parent is null. */

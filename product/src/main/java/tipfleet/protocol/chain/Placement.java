@@ -1,0 +1,24 @@
+package tipfleet.protocol.chain;
+
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * What a publisher asks for along with a block.
+ *
+ * @param staged true to store and spread the block without making it the head
+ * @param after the head that the block may replace; null for any
+ * @param finality the marks that were given. The others are the parent's
+ */
+public record Placement(boolean staged, @Nullable Hash after, Finality finality) {
+    public static final Placement HEAD = new Placement(false, null, Finality.NONE);
+    public static final Placement STAGED = new Placement(true, null, Finality.NONE);
+
+    public Placement onlyAfter(@Nullable Hash head) {
+        return new Placement(staged, head, finality);
+    }
+
+    public Placement with(Finality marks) {
+        return new Placement(staged, after, marks);
+    }
+}

@@ -1,0 +1,109 @@
+package tipfleet.protocol.chain;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * Decides what a post does to the chain. Posts may come late, twice, and through any feed, so the order of the rules
+ * matters:
+ *
+ * <ol>
+ *   <li>A spent block moves nothing. Otherwise a late repeat of block 8 would take the head back from block 9. This
+ *       comes before {@code after}, or the retry of a post that worked would be refused.
+ *   <li>A block that is to be staged is staged.
+ *   <li>A wrong {@code after} is refused.
+ *   <li>The block becomes the head, whether it is new or staged.
+ * </ol>
+ *
+ * @param maxAhead how many heights a block may be above the tip
+ * @param maxStagedBytes the room that replicas have for a run of staged blocks
+ */
+public record PostRules(int maxAhead, long maxStagedBytes) {
+    /** Replicas must hold a whole run before the tip can cross it, whatever their other limits. */
+    public static final int MAX_STAGED_RUN = 32;
+
+    /** Served blocks are never forgotten, so with this many abandoned ones forks are refused until some settle. */
+    static final int MAX_ABANDONED_TIPS = 256;
+
+    public Verdict judge(Chain chain, BlockInfo block, Placement placement) {
+        BlockInfo known = chain.known(block.hash());
+        if (known != null && !known.equals(block)) {
+            return Verdict.CONFLICTING_BLOCK;
+        } else if (known != null && (placement.staged() || chain.findStaged(block.hash()) == null)) {
+            return Verdict.KNOWN;
+        }
+        Verdict misfit = known == null ? misfit(chain, block, placement.finality()) : null;
+        if (misfit != null) {
+            return misfit;
+        } else if (placement.staged()) {
+            return hasRoomToStage(chain, block) ? judgeDistance(chain, block) : Verdict.TOO_MANY_STAGED;
+        } else if (placement.after() != null && !chain.isHead(placement.after())) {
+            return Verdict.HEAD_MOVED;
+        }
+        return chain.forks(block) && abandonedTips(chain) >= MAX_ABANDONED_TIPS
+                ? Verdict.FORK_TOO_DEEP
+                : judgeDistance(chain, block);
+    }
+
+    /** Why a new block cannot hang from the chain, or null if it can. Until there is a head, any parent will do. */
+    private static @Nullable Verdict misfit(Chain chain, BlockInfo block, Finality given) {
+        Chain.Root root = chain.root();
+        if (block.hash().equals(root == null ? block.parent() : root.hash())) {
+            return Verdict.CONFLICTING_BLOCK;
+        }
+        Long parentHeight = attachableHeight(chain, block.parent());
+        if (parentHeight == null && root != null) {
+            boolean belowRoot = chain.settledCount() > 0 && block.height() - 1 <= root.height();
+            return belowRoot || chain.known(block.parent()) != null ? Verdict.FORK_TOO_DEEP : Verdict.UNKNOWN_PARENT;
+        } else if (parentHeight != null && parentHeight != block.height() - 1) {
+            return Verdict.WRONG_HEIGHT;
+        } else if (root == null && isParentOfStaged(chain, block.hash())) {
+            // Before the first head, a run starts anywhere. It only grows upwards, which keeps parents listed first.
+            return Verdict.CONFLICTING_BLOCK;
+        }
+        return given.inheriting(chain.finalityOf(block.parent())).fits(block.height()) ? null : Verdict.WRONG_MARKS;
+    }
+
+    private static @Nullable Long attachableHeight(Chain chain, Hash parent) {
+        Registered spent = chain.find(parent);
+        Staged staged = chain.findStaged(parent);
+        Chain.Root root = chain.root();
+        if (spent != null) {
+            return spent.height();
+        } else if (staged != null) {
+            return staged.block().height();
+        }
+        return root != null && root.hash().equals(parent) ? root.height() : null;
+    }
+
+    private static boolean isParentOfStaged(Chain chain, Hash hash) {
+        return chain.staged().stream().anyMatch(entry -> entry.block().parent().equals(hash));
+    }
+
+    private boolean hasRoomToStage(Chain chain, BlockInfo block) {
+        List<Staged> run = chain.stagedRun(block.parent());
+        long bytes = run.stream().mapToLong(entry -> entry.block().sizeBytes()).sum();
+        return run.size() < MAX_STAGED_RUN && bytes + block.sizeBytes() <= maxStagedBytes;
+    }
+
+    /**
+     * The limit counts heights, not blocks, so a fork always has room, however long the tip has been held. It is waived
+     * when the tip is the head, since waiting would not help then: the ledger is returning to a long branch that it had
+     * abandoned.
+     */
+    private Verdict judgeDistance(Chain chain, BlockInfo block) {
+        Chain.Root root = chain.root();
+        Tip tip = chain.tip();
+        if (root == null) {
+            return Verdict.REGISTERED;
+        }
+        long ahead = block.height() - (tip == null ? root.height() : tip.block().height());
+        return ahead > maxAhead && !chain.successors().isEmpty() ? Verdict.TOO_FAR_AHEAD : Verdict.REGISTERED;
+    }
+
+    private static long abandonedTips(Chain chain) {
+        return chain.blocks().stream().filter(Registered::served).count()
+                - chain.tipBranch().size();
+    }
+}
