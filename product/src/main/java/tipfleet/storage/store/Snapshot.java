@@ -9,11 +9,17 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.NotCoveredException;
+import tipfleet.storage.history.SlowReads;
 
 /**
  * The ledger as it stood after one block. Any thread may read it while it is pinned; results outlive the pin.
  *
- * <p>Every read throws {@link DamagedDataException} rather than return bytes that fail their checksum.
+ * <p>Every read throws {@link DamagedDataException} rather than return bytes that fail their checksum. One that
+ * needs history which is not at hand throws {@link NotCoveredException}, even after it has visited some items. Inside
+ * {@link SlowReads#allow} it waits instead, and throws {@link HistoryUnavailableException} if that is in vain. So null
+ * and a short page always mean that there is no more.
  */
 public interface Snapshot extends AutoCloseable {
     BlockHeader header();
@@ -50,7 +56,7 @@ public interface Snapshot extends AutoCloseable {
         return account(address, header().height());
     }
 
-    /** The account after the block at {@code height}, which must not be below the height that the pin keeps. */
+    /** The account after the block at {@code height}, which may be any height of this chain. */
     Account account(Address address, long height);
 
     /**
@@ -59,6 +65,22 @@ public interface Snapshot extends AutoCloseable {
      */
     void history(
             Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore);
+
+    /** The same, but only transactions in blocks above {@code afterHeight}. Older history is not read. */
+    default void history(
+            Address address,
+            long beforeHeight,
+            int beforeIndex,
+            long afterHeight,
+            int limit,
+            Predicate<StoredTransaction> wantsMore) {
+        history(
+                address,
+                beforeHeight,
+                beforeIndex,
+                limit,
+                found -> found.block().height() > afterHeight && wantsMore.test(found));
+    }
 
     /** The same, as a list. */
     default List<StoredTransaction> history(Address address, long beforeHeight, int beforeIndex, int limit) {

@@ -1,0 +1,42 @@
+package tipfleet.storage.history;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Says whether the present thread's reads may wait for an owner or the archive, and until when. By default none may. */
+public final class SlowReads {
+    private static final ScopedValue<Long> DEADLINE_NANOS = ScopedValue.newInstance();
+
+    private SlowReads() {}
+
+    /**
+     * Runs a query whose reads may wait, best on a virtual thread. A read that cannot finish by the deadline throws
+     * {@link HistoryUnavailableException}.
+     *
+     * @param deadlineNanos by {@link System#nanoTime}
+     */
+    public static <T> T allow(long deadlineNanos, Supplier<T> query) {
+        return ScopedValue.where(DEADLINE_NANOS, deadlineNanos).call(query::get);
+    }
+
+    public static boolean areAllowed() {
+        return DEADLINE_NANOS.isBound();
+    }
+
+    /** Throws {@link NotCoveredException} if this thread must not wait. */
+    public static long deadlineNanos() {
+        if (!areAllowed()) {
+            throw new NotCoveredException();
+        }
+        return DEADLINE_NANOS.get();
+    }
+
+    /** How long a read may still wait. Throws if it may not. */
+    public static Duration timeLeft() {
+        long left = deadlineNanos() - System.nanoTime();
+        if (left <= 0) {
+            throw new HistoryUnavailableException("old history was not read in time", null);
+        }
+        return Duration.ofNanos(left);
+    }
+}

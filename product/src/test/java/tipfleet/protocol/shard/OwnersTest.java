@@ -1,0 +1,76 @@
+package tipfleet.protocol.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
+
+class OwnersTest {
+    @ParameterizedTest
+    @CsvSource({"1,1", "2,2", "7,7", "8,2", "40,2", "400,8", "1000,20"})
+    void everyShardHasItsCopiesOnDifferentReplicas(int size, int copies) {
+        Owners owners = Owners.of(ids(size));
+
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            assertThat(owners.of(shard)).hasSize(copies).doesNotHaveDuplicates();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40,30", "400,3"})
+    void noReplicaIsFirstOwnerOfMuchMoreThanItsShare(int size, long most) {
+        Owners owners = Owners.of(ids(size));
+
+        Map<String, Long> load = IntStream.range(0, Shards.COUNT)
+                .mapToObj(shard -> owners.of(shard).getFirst())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+
+        assertThat(Collections.max(load.values())).isLessThanOrEqualTo(most);
+    }
+
+    @Test
+    void afterATenthIsLostNearlyEveryShardKeepsAnOwnerThatHasItsData() {
+        Owners before = Owners.of(ids(40));
+        Owners after = Owners.of(ids(36));
+
+        long orphans = IntStream.range(0, Shards.COUNT)
+                .filter(shard -> Collections.disjoint(before.of(shard), after.of(shard)))
+                .count();
+
+        assertThat(orphans).isLessThan(Shards.COUNT / 50);
+    }
+
+    @Test
+    void replicaThatLeavesStaysAnOwnerForTheGrace() {
+        OwnerTracker tracker = new OwnerTracker();
+        long grace = OwnerTracker.GRACE.toNanos();
+        Owners whole = tracker.update(ids(10), 0);
+
+        assertThat(tracker.update(ids(9), 5 * grace)).isSameAs(whole);
+        assertThat(tracker.update(ids(9), 6 * grace)).isSameAs(whole);
+        assertThat(tracker.update(ids(9), 6 * grace + 1).replicas()).isEqualTo(ids(9));
+    }
+
+    @Test
+    void keysThatCountUpAreSpreadOverAllShards() {
+        Shards shards = Shards.ofFleet("a fleet");
+
+        assertThat(IntStream.range(0, 10_000)
+                        .flatMap(i -> IntStream.of(shards.of(new Hash(0, 0, 0, i)), shards.of(new Address(0, 0, i))))
+                        .distinct())
+                .hasSize(Shards.COUNT);
+    }
+
+    private static List<String> ids(int count) {
+        return IntStream.range(0, count).mapToObj(i -> "replica-" + i).toList();
+    }
+}
