@@ -1,5 +1,6 @@
 package tipfleet.cli;
 
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -8,6 +9,7 @@ import tipfleet.coordinator.node.CoordinatorNode;
 import tipfleet.coordinator.node.CoordinatorSettings;
 import tipfleet.protocol.leader.Policy;
 import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.SetupException;
 
@@ -61,6 +63,7 @@ final class CoordinatorCommand implements Callable<Integer> {
                 new CoordinatorSettings(node.id(), node.data(), node.port(), coordinators.seats(), policy());
         Network network = node.network();
         if (create) {
+            node.archive().mark(FleetId.parse(network.credentials().cluster()), Duration.ofSeconds(30));
             CoordinatorNode.format(settings.data(), network.credentials().cluster(), settings.id(), settings.seats());
             System.out.println("Created " + settings.data() + ". Now start this node without --create.");
         } else {

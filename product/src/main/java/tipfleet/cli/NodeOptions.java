@@ -3,11 +3,14 @@ package tipfleet.cli;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Archive;
 
 /** The options that every node has. */
 public final class NodeOptions {
@@ -43,6 +46,12 @@ public final class NodeOptions {
             description = "The name by which other nodes reach this one, if that is not --host.")
     private @Nullable String advertise;
 
+    @Mixin
+    private ArchiveOptions archiveOptions;
+
+    private @Nullable Network network;
+    private @Nullable Archive archive;
+
     public String id() {
         if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
             throw new SetupException("--id takes 1 to 63 letters, digits, dots, hyphens and underscores");
@@ -61,7 +70,24 @@ public final class NodeOptions {
         return port;
     }
 
+    /** The one archive of this process. */
+    public Archive archive() {
+        if (archive == null) {
+            FleetId fleet = FleetId.parse(network().credentials().cluster());
+            archive = new Archive(archiveOptions.required().open(), () -> fleet);
+        }
+        return archive;
+    }
+
+    /** The one network of this process. */
     public Network network() {
+        if (network == null) {
+            network = openNetwork();
+        }
+        return network;
+    }
+
+    private Network openNetwork() {
         Network network = new Network(Credentials.load(credentials), host, advertise == null ? host : advertise);
         if (advertise == null && network.listenAddress(port()).getAddress().isAnyLocalAddress()) {
             throw new SetupException("--host " + host + " needs --advertise, the name by which others reach this node");

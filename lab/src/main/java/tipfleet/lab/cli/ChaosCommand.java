@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +129,8 @@ final class ChaosCommand implements Callable<Integer> {
         if (!(rate >= 1 && rate <= MAX_RATE) || exports < 0 || duration.compareTo(Duration.ofHours(12)) > 0) {
             throw new SetupException("--rate must be from 1 to 1000000, --exports 0 or more, --duration up to 12h");
         }
-        FleetSettings fleet = new FleetSettings(dir, replicas, coordinators, BASE_PORT, true, Map.of())
+        FleetSettings fleet = new FleetSettings(dir, replicas, coordinators, BASE_PORT)
+                .withOwnAddresses()
                 .withTipRead(tipRead)
                 .with(Role.REPLICA, replicaOptions.toArray(String[]::new));
         try {

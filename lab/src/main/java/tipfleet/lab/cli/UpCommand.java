@@ -10,7 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tipfleet.cli.ArchiveOptions;
 import tipfleet.cli.ReplicaOptions;
 import tipfleet.cli.SizeConverter;
 import tipfleet.lab.fleet.LocalFleet;
@@ -79,6 +81,9 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--tip-read", paramLabel = "MODE", description = ReplicaOptions.TIP_READ)
     private @Nullable ReadMode tipRead;
 
+    @Mixin
+    private ArchiveOptions archive;
+
     private volatile boolean stopping;
 
     @Override
@@ -125,7 +130,8 @@ final class UpCommand implements Callable<Integer> {
                 requireNonNullElse(blockBytes, old.blockBytes()),
                 blockInterval == null ? old.blockIntervalMillis() : blockInterval.toMillis(),
                 requireNonNullElse(seed, old.seed()),
-                requireNonNullElse(tipRead, old.tipRead()));
+                requireNonNullElse(tipRead, old.tipRead()),
+                archive.given().orElse(old.archive()));
         if (resuming && settings.coordinators() != old.coordinators()) {
             throw new SetupException(
                     "the fleet in %s has %d coordinators, which cannot change".formatted(dir, old.coordinators()));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import tipfleet.cli.ReplicaOptions;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.synthetic.LedgerSettings;
@@ -11,6 +12,7 @@ import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.ArchiveLocation;
 import tools.jackson.core.JacksonException;
 
 /** What {@code up} was told, kept in the fleet's folder so that the next {@code up} needs only {@code --dir}. */
@@ -23,10 +25,11 @@ record UpSettings(
         long blockBytes,
         long blockIntervalMillis,
         long seed,
-        ReadMode tipRead) {
+        ReadMode tipRead,
+        @Nullable ArchiveLocation archive) {
     static final int VERSION = 1;
-    static final UpSettings DEMO =
-            new UpSettings(VERSION, 5, 3, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, ReplicaOptions.DEFAULT_TIP_READ);
+    static final UpSettings DEMO = new UpSettings(
+            VERSION, 5, 3, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, ReplicaOptions.DEFAULT_TIP_READ, null);
 
     private static final String FILE = "up.json";
     private static final long DEMO_DISK_BYTES = 1_000_000_000;
@@ -56,7 +59,8 @@ record UpSettings(
     }
 
     FleetSettings fleet(Path directory) {
-        return new FleetSettings(directory, replicas, coordinators, basePort).withTipRead(tipRead);
+        FleetSettings fleet = new FleetSettings(directory, replicas, coordinators, basePort).withTipRead(tipRead);
+        return archive == null ? fleet : fleet.withArchive(archive);
     }
 
     LedgerSettings synthetic() {

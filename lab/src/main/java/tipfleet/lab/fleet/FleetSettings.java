@@ -10,6 +10,7 @@ import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.ArchiveLocation;
 
 /**
  * The shape of a local fleet.
@@ -24,7 +25,8 @@ public record FleetSettings(
         int coordinators,
         int basePort,
         boolean ownAddresses,
-        Map<Role, List<String>> arguments) {
+        Map<Role, List<String>> arguments,
+        ArchiveLocation archive) {
     private static final int MAX_REPLICAS = 200;
 
     public FleetSettings {
@@ -43,7 +45,14 @@ public record FleetSettings(
     }
 
     public FleetSettings(Path directory, int replicas, int coordinators, int basePort) {
-        this(directory, replicas, coordinators, basePort, false, Map.of());
+        this(
+                directory,
+                replicas,
+                coordinators,
+                basePort,
+                false,
+                Map.of(),
+                ArchiveLocation.folder(directory.resolve("archive")));
     }
 
     /** A fleet on ports that are free now. */
@@ -53,7 +62,11 @@ public record FleetSettings(
     }
 
     public FleetSettings withOwnAddresses() {
-        return new FleetSettings(directory, replicas, coordinators, basePort, true, arguments);
+        return new FleetSettings(directory, replicas, coordinators, basePort, true, arguments, archive);
+    }
+
+    public FleetSettings withArchive(ArchiveLocation location) {
+        return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, arguments, location);
     }
 
     public FleetSettings withTipRead(ReadMode mode) {
@@ -67,7 +80,7 @@ public record FleetSettings(
         Map<Role, List<String>> all = new EnumMap<>(Role.class);
         all.putAll(arguments);
         all.put(role, List.copyOf(longer));
-        return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, all);
+        return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, all, archive);
     }
 
     /** The port that is kept for a load balancer. The nodes' ports follow it, so adding replicas moves none. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,8 +18,10 @@ import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.DurableFiles;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Folders;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Archive;
 
 /** Starts and stops the processes of a fleet in one folder. It never restarts a node by itself. */
 public final class LocalFleet implements AutoCloseable {
@@ -66,6 +69,9 @@ public final class LocalFleet implements AutoCloseable {
             fleet.requireFreePorts();
             if (isNew) {
                 fleet.found(credentialsFolder);
+            }
+            try (Archive archive = new Archive(settings.archive().open(), () -> null)) {
+                archive.mark(FleetId.parse(fleet.credentials.cluster()), Duration.ofSeconds(30));
             }
             // Whoever waits for this file must not find the one with the last run's processes.
             Files.deleteIfExists(settings.directory().resolve(FleetFile.NAME));
@@ -196,6 +202,7 @@ public final class LocalFleet implements AutoCloseable {
                 "--credentials", FleetFile.credentials(settings.directory()).toString()));
         command.addAll(List.of("--host", endpoint.host(), "--port", Integer.toString(endpoint.port())));
         command.addAll(List.of("--coordinators", coordinators().toString()));
+        command.addAll(settings.archive().options());
         if (role == Role.COORDINATOR) {
             command.addAll(List.of("--fleet-size", Integer.toString(settings.replicas())));
         }

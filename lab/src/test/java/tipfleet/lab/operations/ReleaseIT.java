@@ -81,6 +81,7 @@ class ReleaseIT {
                 host=127.0.9.%1$d
                 port=%2$d
                 data=data-%1$d
+                archive=archive
                 credentials=cluster/hosts/127.0.9.%1$d
                 coordinators=node-1=127.0.9.1:%2$d
                 """.formatted(host, port));

@@ -64,7 +64,8 @@ public final class DurableFiles {
         move(draft, file);
     }
 
-    private static Path parent(Path path) {
+    /** The folder that holds this path. */
+    public static Path parent(Path path) {
         return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 }

@@ -1,0 +1,166 @@
+package tipfleet.storage.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.runtime.os.SetupException;
+
+/**
+ * An object store that answers only while it holds this fleet's marker.
+ *
+ * <p>A mistyped bucket or an unmounted folder looks like an empty archive, and would make "there is no newer record"
+ * true. So the marker is read after every listing and every miss, and before every write or deletion. An object that is
+ * found needs no such check, as long as its key names its content.
+ */
+public final class Archive implements ObjectStore {
+    private static final String MARKER = "tipfleet archive 1\nfleet %s\n";
+    private static final Pattern MARKER_PATTERN = Pattern.compile(MARKER.formatted("([0-9a-f]{16})"));
+
+    private final ObjectStore store;
+    private final Supplier<@Nullable FleetId> fleet;
+
+    /** @param fleet this node's fleet; the archive is away until that is known */
+    public Archive(ObjectStore store, Supplier<@Nullable FleetId> fleet) {
+        this.store = store;
+        this.fleet = fleet;
+    }
+
+    /** The fleet whose archive this is, or nothing if it has no marker. */
+    public Optional<FleetId> marker(Duration timeout) throws ArchiveAwayException {
+        Optional<byte[]> content = store.get(ArchiveKeys.MARKER, timeout);
+        if (content.isEmpty()) {
+            return Optional.empty();
+        }
+        Matcher marker = MARKER_PATTERN.matcher(new String(content.get(), UTF_8));
+        if (!marker.matches()) {
+            throw new ArchiveAwayException(
+                    "the marker of the archive " + store + " is damaged, or a newer tipfleet wrote it");
+        }
+        return Optional.of(FleetId.parse(marker.group(1)));
+    }
+
+    /** Gives a store that has no marker to this fleet. Returns the fleet that has it now, which may be an earlier one. */
+    public FleetId mark(FleetId proposed, Duration timeout) throws ArchiveAwayException {
+        Optional<FleetId> existing = marker(timeout);
+        if (existing.isPresent()) {
+            return existing.get();
+        }
+        if (!store.list("", null, 1, timeout).isEmpty() && marker(timeout).isEmpty()) {
+            throw new SetupException(
+                    "the archive " + store + " has other things in it and no marker; give an empty folder or prefix");
+        }
+        store.putIfAbsent(ArchiveKeys.MARKER, MARKER.formatted(proposed).getBytes(UTF_8), timeout);
+        return marker(timeout).orElseThrow(this::unmarked);
+    }
+
+    /** Returns only if the store answers, and is this fleet's. */
+    public void check(Duration timeout) throws ArchiveAwayException {
+        FleetId ours = fleet.get();
+        if (ours == null) {
+            throw new ArchiveAwayException("this node uses no archive until a coordinator has told it the fleet's id");
+        }
+        FleetId theirs = marker(timeout).orElseThrow(this::unmarked);
+        if (!theirs.equals(ours)) {
+            throw new ArchiveAwayException(
+                    "the archive %s belongs to fleet %s, and this node to fleet %s; check --archive"
+                            .formatted(store, theirs, ours));
+        }
+    }
+
+    @Override
+    public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
+        store.put(key, content, leftAfterCheck(timeout));
+    }
+
+    @Override
+    public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
+        store.put(key, file, checksum, leftAfterCheck(timeout));
+    }
+
+    @Override
+    public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
+        store.putIfAbsent(key, content, leftAfterCheck(timeout));
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
+        return checkedIfEmpty(store.get(key, timeout), deadline);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
+        return checkedIfEmpty(store.get(key, offset, length, timeout), deadline);
+    }
+
+    @Override
+    public boolean download(String key, Path target, Duration timeout) throws IOException {
+        Deadline deadline = Deadline.after(timeout);
+        boolean found = store.download(key, target, timeout);
+        if (!found) {
+            check(deadline.left());
+        }
+        return found;
+    }
+
+    /** Checked even if found: another fleet's archive may have the same block, and it is no copy of ours. */
+    @Override
+    public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
+        Optional<StoredObject> found = store.stat(key, timeout);
+        check(deadline.left());
+        return found;
+    }
+
+    @Override
+    public List<StoredObject> list(String prefix, @Nullable String afterKey, int limit, Duration timeout)
+            throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
+        List<StoredObject> page = store.list(prefix, afterKey, limit, timeout);
+        check(deadline.left());
+        return page;
+    }
+
+    @Override
+    public void delete(String key, Duration timeout) throws ArchiveAwayException {
+        store.delete(key, leftAfterCheck(timeout));
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    @Override
+    public String toString() {
+        return store.toString();
+    }
+
+    private Duration leftAfterCheck(Duration timeout) throws ArchiveAwayException {
+        Deadline deadline = Deadline.after(timeout);
+        check(timeout);
+        return deadline.left();
+    }
+
+    private <T> Optional<T> checkedIfEmpty(Optional<T> result, Deadline deadline) throws ArchiveAwayException {
+        if (result.isEmpty()) {
+            check(deadline.left());
+        }
+        return result;
+    }
+
+    private ArchiveAwayException unmarked() {
+        return new ArchiveAwayException("the archive " + store
+                + " has no marker, so it is empty, not mounted or the wrong place; check --archive");
+    }
+}

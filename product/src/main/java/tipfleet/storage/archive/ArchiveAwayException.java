@@ -1,0 +1,20 @@
+package tipfleet.storage.archive;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archive gave no usable answer: it is slow, down, full, damaged, or not this fleet's. This says nothing about what
+ * it holds, and a write that ends so may still take effect later.
+ */
+public final class ArchiveAwayException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public ArchiveAwayException(String message) {
+        super(message);
+    }
+
+    public ArchiveAwayException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+}

@@ -1,0 +1,85 @@
+package tipfleet.storage.archive;
+
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * Where things are in the archive. A key is a path of parts made of letters, digits, dots, hyphens and underscores. No
+ * part begins with a dot, and no key is a folder of another, so that a bucket and a folder can be copied to each other.
+ *
+ * <p>Listings ascend, so claims and records are named by the complements of their numbers, and the newest lists first:
+ * generation 1 is {@code fffffffffffffffe}, and generation 2 is {@code fffffffffffffffd}.
+ */
+public final class ArchiveKeys {
+    public static final String MARKER = "tipfleet-archive";
+    public static final String CLAIMS = "claims/";
+    public static final String RECORDS = "records/";
+    public static final String BLOCKS = "blocks/";
+    public static final String RUNS = "runs/";
+
+    private static final String PART = "[A-Za-z0-9_-][A-Za-z0-9._-]{0,200}";
+    private static final Pattern KEY = Pattern.compile("(" + PART + "/){0,8}" + PART);
+    private static final HexFormat HEX = HexFormat.of();
+    private static final int DIGITS = 2 * Long.BYTES;
+
+    private ArchiveKeys() {}
+
+    /** Where in the coordinator's log a record was made. */
+    public record RecordPosition(long generation, long term, long index) {}
+
+    public static String claim(long generation, String randomId) {
+        return checked(CLAIMS + descending(generation) + "-" + randomId);
+    }
+
+    /** Throws {@link IllegalArgumentException} if the key is not a claim's. */
+    public static long claimGeneration(String key) {
+        return number(key, CLAIMS, 0);
+    }
+
+    public static String record(long generation, long term, long index) {
+        return RECORDS + descending(generation) + "-" + descending(term) + "-" + descending(index);
+    }
+
+    /** Throws {@link IllegalArgumentException} if the key is not a record's. */
+    public static RecordPosition recordPosition(String key) {
+        return new RecordPosition(number(key, RECORDS, 0), number(key, RECORDS, 1), number(key, RECORDS, 2));
+    }
+
+    /** The digest is in the key, because one block has a different file in each format, and no object may change. */
+    public static String block(Hash hash, Hash digest) {
+        return blockPrefix(hash) + HEX.formatHex(digest.toBytes());
+    }
+
+    /** The folder is the hash's last byte, since some ledgers' hashes all begin alike. */
+    static String blockPrefix(Hash hash) {
+        return BLOCKS + HEX.toHexDigits((byte) hash.w3()) + "/" + HEX.formatHex(hash.toBytes()) + ".";
+    }
+
+    public static String run(String name) {
+        return checked(RUNS + name);
+    }
+
+    static boolean isKey(String text) {
+        return KEY.matcher(text).matches();
+    }
+
+    static String checked(String key) {
+        if (!isKey(key)) {
+            throw new IllegalArgumentException("'" + key + "' cannot be a key in the archive");
+        }
+        return key;
+    }
+
+    private static String descending(long number) {
+        return HEX.toHexDigits(~number);
+    }
+
+    private static long number(String key, String prefix, int place) {
+        int start = prefix.length() + place * (DIGITS + 1);
+        if (!key.startsWith(prefix) || key.length() < start + DIGITS) {
+            throw new IllegalArgumentException(key + " is not the name of one of the archive's " + prefix);
+        }
+        return ~HexFormat.fromHexDigitsToLong(key, start, start + DIGITS);
+    }
+}

@@ -1,0 +1,95 @@
+package tipfleet.storage.archive;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.storage.blockfile.DamagedFileException;
+
+/**
+ * The block files in the archive. A file gets there only through {@link #upload}, which checks it against its digest and
+ * has the store check what arrived. So a block that is present with the right size is one that the archive has verified.
+ */
+public final class ArchivedBlocks {
+    private final ObjectStore archive;
+
+    /** One of a block's files. There are several if it was published in several formats. */
+    public record Version(Hash digest, long sizeBytes) {}
+
+    public ArchivedBlocks(ObjectStore archive) {
+        this.archive = archive;
+    }
+
+    /**
+     * Makes sure that the archive has the block. Any number of nodes may do so at once.
+     *
+     * @throws DamagedFileException if the local file is not that block
+     */
+    public void upload(BlockInfo block, Path file, Duration timeout) throws IOException {
+        Deadline deadline = Deadline.after(timeout);
+        if (!has(block, timeout)) {
+            replace(block, file, deadline.left());
+        }
+    }
+
+    /** Uploads the block whatever the archive holds, to mend a damaged copy. */
+    public void replace(BlockInfo block, Path file, Duration timeout) throws IOException {
+        Deadline deadline = Deadline.after(timeout);
+        // In this order, damage at any moment fails either the digest here or the checksum at the store.
+        Checksum checksum = Checksum.of(file);
+        BlockFile.verify(file, block);
+        archive.put(key(block), file, checksum, deadline.left());
+    }
+
+    public boolean has(BlockInfo block, Duration timeout) throws ArchiveAwayException {
+        return archive.stat(key(block), timeout)
+                .filter(found -> found.sizeBytes() == block.sizeBytes())
+                .isPresent();
+    }
+
+    /** Writes a verified copy to {@code target}, unsynced. Returns false if the archive lacks the block. */
+    public boolean download(BlockInfo block, Path target, Duration timeout) throws IOException {
+        if (!archive.download(key(block), target, timeout)) {
+            return false;
+        }
+        try {
+            BlockFile.verify(target, block);
+            return true;
+        } catch (DamagedFileException e) {
+            Files.delete(target);
+            throw new ArchiveAwayException(
+                    "the archive's copy of block " + block + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    /** Ranged reads, each with that timeout, of a block that the archive is known to have. */
+    public ByteSource source(BlockInfo block, Duration timeout) {
+        return (position, into) -> {
+            byte[] read = archive.get(key(block), position, into.length, timeout)
+                    .orElseThrow(() -> new ArchiveAwayException("the archive lacks block " + block));
+            if (read.length != into.length) {
+                throw new DamagedFileException("the archive's copy of block " + block + " ends early");
+            }
+            System.arraycopy(read, 0, into, 0, read.length);
+        };
+    }
+
+    /** The files of the block with that hash, for a caller that knows nothing else about it. */
+    public List<Version> versions(Hash hash, Duration timeout) throws ArchiveAwayException {
+        String prefix = ArchiveKeys.blockPrefix(hash);
+        return archive.listAll(prefix, timeout).stream()
+                .filter(object -> object.key().substring(prefix.length()).matches("[0-9a-f]{64}"))
+                .map(object ->
+                        new Version(Hash.parse("0x" + object.key().substring(prefix.length())), object.sizeBytes()))
+                .toList();
+    }
+
+    private static String key(BlockInfo block) {
+        return ArchiveKeys.block(block.hash(), block.digest());
+    }
+}

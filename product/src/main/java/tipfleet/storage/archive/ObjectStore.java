@@ -1,0 +1,68 @@
+package tipfleet.storage.archive;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whole objects under {@linkplain ArchiveKeys keys}. Any thread may call it, and every call blocks for at most its
+ * timeout.
+ *
+ * <p>A write is atomic, and once it returns it is durable and shown by every read and listing. An empty result means
+ * that the store answered and has no such object. Every other failure of the store is an {@link ArchiveAwayException}.
+ * Reads may return bytes that were damaged at rest, so each object's format needs checksums of its own.
+ */
+public interface ObjectStore extends AutoCloseable {
+    int MAX_PAGE = 1000;
+
+    void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException;
+
+    /** Stores the file only if it arrives with that checksum. */
+    void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException;
+
+    /** Leaves an existing object alone. Some S3 servers ignore the condition, so no promise may rest on it. */
+    void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException;
+
+    Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException;
+
+    /** The result is shorter than {@code length} only where the object ends. */
+    Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException;
+
+    /**
+     * Replaces {@code target} with the object, without syncing it. Unless it returns true, there is no such file after.
+     *
+     * @throws IOException an {@link ArchiveAwayException}, unless it is {@code target} that cannot be written
+     */
+    boolean download(String key, Path target, Duration timeout) throws IOException;
+
+    Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException;
+
+    /**
+     * The first objects whose keys begin with {@code prefix} and sort above {@code afterKey}, in ascending order.
+     *
+     * @param limit from 1 to {@link #MAX_PAGE}; a shorter page is the last one
+     */
+    List<StoredObject> list(String prefix, @Nullable String afterKey, int limit, Duration timeout)
+            throws ArchiveAwayException;
+
+    /** Does nothing if there is no such object. */
+    void delete(String key, Duration timeout) throws ArchiveAwayException;
+
+    @Override
+    void close();
+
+    /** Every page of a listing. The timeout is for each page. */
+    default List<StoredObject> listAll(String prefix, Duration timeout) throws ArchiveAwayException {
+        List<StoredObject> all = new ArrayList<>();
+        List<StoredObject> page;
+        do {
+            page = list(prefix, all.isEmpty() ? null : all.getLast().key(), MAX_PAGE, timeout);
+            all.addAll(page);
+        } while (page.size() == MAX_PAGE);
+        return all;
+    }
+}

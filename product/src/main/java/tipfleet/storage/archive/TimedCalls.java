@@ -1,0 +1,121 @@
+package tipfleet.storage.archive;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Runs a store's calls on other threads, so that the caller's timeout holds even where the call cannot be stopped, as on
+ * a hung mount. A store that hangs ties up these threads and no others.
+ */
+final class TimedCalls implements AutoCloseable {
+    private static final int MAX_THREADS = 64;
+    private static final int MAX_WAITING = 4096;
+    private static final int IDLE_SECONDS = 30;
+
+    private final String store;
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            MAX_THREADS,
+            MAX_THREADS,
+            IDLE_SECONDS,
+            SECONDS,
+            new LinkedBlockingQueue<>(MAX_WAITING),
+            Thread.ofPlatform().daemon().name("archive-", 0).factory());
+
+    /** Writes an object to a stream, and says whether there was one. */
+    interface Transfer {
+        boolean to(OutputStream out) throws IOException;
+    }
+
+    TimedCalls(String store) {
+        this.store = store;
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    /** @param action what is being done, as in "read records/x", for the message of a failure */
+    <T> T call(String action, Duration timeout, Callable<T> call) throws ArchiveAwayException {
+        Future<T> result;
+        try {
+            result = threads.submit(call);
+        } catch (RejectedExecutionException e) {
+            throw away(action, threads.isShutdown() ? "the node is stopping" : "too many calls wait for it", e);
+        }
+        try {
+            return result.get(timeout.toNanos(), NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw away(action, String.valueOf(e.getCause()), e);
+        } catch (TimeoutException e) {
+            throw away(action, "no answer in " + timeout.toMillis() + " ms", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw away(action, "the caller was interrupted", e);
+        } finally {
+            result.cancel(true);
+        }
+    }
+
+    /** The caller's thread opens and closes the file, so a transfer that outlives its timeout cannot write to it. */
+    boolean download(String key, Path target, Duration timeout, Transfer transfer) throws IOException {
+        boolean complete = false;
+        try (OutputStream file = Files.newOutputStream(target)) {
+            complete = call("download " + key, timeout, () -> transfer.to(new LocalFile(file)));
+            return complete;
+        } catch (ArchiveAwayException e) {
+            if (e.getCause() instanceof ExecutionException failed && failed.getCause() instanceof LocalFailure local) {
+                throw new IOException("cannot write " + target + ": " + local.getMessage(), e);
+            }
+            throw e;
+        } finally {
+            if (!complete) {
+                Files.deleteIfExists(target);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private ArchiveAwayException away(String action, String reason, Exception cause) {
+        return new ArchiveAwayException("cannot %s in the archive %s: %s".formatted(action, store, reason), cause);
+    }
+
+    /** Tells a full local disk from a failure of the store. */
+    private static final class LocalFile extends FilterOutputStream {
+        LocalFile(OutputStream file) {
+            super(file);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            try {
+                out.write(bytes, offset, length);
+            } catch (IOException e) {
+                throw new LocalFailure(e);
+            }
+        }
+    }
+
+    private static final class LocalFailure extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        LocalFailure(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package tipfleet.storage.archive;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** An object store in memory, with the faults of a real one. */
+public final class FakeObjectStore implements ObjectStore {
+    @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
+    private record Entry(byte[] content, Instant modified) {}
+
+    private final NavigableMap<String, Entry> objects = new ConcurrentSkipListMap<>();
+    private final List<Runnable> heldWrites = new ArrayList<>();
+    private final AtomicLong reads = new AtomicLong();
+    private final AtomicLong writes = new AtomicLong();
+    private volatile Duration delay = Duration.ZERO;
+    private volatile boolean away;
+    private volatile boolean full;
+    private volatile boolean damaging;
+    private boolean holding;
+
+    /** Every call fails at once. */
+    public void setAway(boolean away) {
+        this.away = away;
+    }
+
+    /** Every call takes this long, or fails at its timeout. */
+    public void setDelay(Duration delay) {
+        this.delay = delay;
+    }
+
+    /** Writes fail, and the rest works. */
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    /** Every read but the marker's has one bit flipped. */
+    public void setDamaging(boolean damaging) {
+        this.damaging = damaging;
+    }
+
+    /** Writes fail as if they had timed out, and take effect at {@link #releaseWrites}. */
+    public synchronized void holdWrites() {
+        holding = true;
+    }
+
+    public synchronized void releaseWrites() {
+        holding = false;
+        heldWrites.forEach(Runnable::run);
+        heldWrites.clear();
+    }
+
+    /** Loses everything, the marker too. */
+    public void wipe() {
+        objects.clear();
+    }
+
+    /** How many gets and downloads there have been, apart from the marker's. */
+    public long reads() {
+        return reads.get();
+    }
+
+    /** How many writes took effect, apart from the marker's. */
+    public long writes() {
+        return writes.get();
+    }
+
+    public List<String> keys() {
+        return List.copyOf(objects.keySet());
+    }
+
+    @Override
+    public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
+        write(key, content.clone(), true, timeout);
+    }
+
+    @Override
+    public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
+        byte[] content;
+        try {
+            content = Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw new ArchiveAwayException("cannot read " + file, e);
+        }
+        if (!Checksum.of(content).equals(checksum)) {
+            throw new ArchiveAwayException("the bytes do not match their checksum");
+        }
+        write(key, content, true, timeout);
+    }
+
+    @Override
+    public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
+        write(key, content.clone(), false, timeout);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
+        return get(key, 0, Integer.MAX_VALUE, timeout);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
+        answer(timeout);
+        boolean marker = key.equals(ArchiveKeys.MARKER);
+        reads.addAndGet(marker ? 0 : 1);
+        return Optional.ofNullable(objects.get(ArchiveKeys.checked(key))).map(entry -> {
+            int size = entry.content.length;
+            byte[] read = Arrays.copyOfRange(
+                    entry.content, (int) Math.min(offset, size), (int) Math.min(offset + length, size));
+            if (damaging && !marker && read.length > 0) {
+                read[read.length / 2] ^= 1;
+            }
+            return read;
+        });
+    }
+
+    @Override
+    public boolean download(String key, Path target, Duration timeout) throws IOException {
+        Files.deleteIfExists(target);
+        Optional<byte[]> content = get(key, timeout);
+        if (content.isPresent()) {
+            Files.write(target, content.get());
+        }
+        return content.isPresent();
+    }
+
+    @Override
+    public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
+        answer(timeout);
+        return Optional.ofNullable(objects.get(ArchiveKeys.checked(key))).map(entry -> describe(key, entry));
+    }
+
+    @Override
+    public List<StoredObject> list(String prefix, String afterKey, int limit, Duration timeout)
+            throws ArchiveAwayException {
+        answer(timeout);
+        return objects.tailMap(prefix, true).entrySet().stream()
+                .takeWhile(entry -> entry.getKey().startsWith(prefix))
+                .filter(entry -> afterKey == null || entry.getKey().compareTo(afterKey) > 0)
+                .limit(limit)
+                .map(entry -> describe(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    @Override
+    public void delete(String key, Duration timeout) throws ArchiveAwayException {
+        answer(timeout);
+        objects.remove(ArchiveKeys.checked(key));
+    }
+
+    /** Does nothing, since the store outlives the nodes that use it. */
+    @Override
+    public void close() {}
+
+    @Override
+    public String toString() {
+        return "in memory";
+    }
+
+    private void write(String key, byte[] content, boolean replace, Duration timeout) throws ArchiveAwayException {
+        ArchiveKeys.checked(key);
+        answer(timeout);
+        if (full) {
+            throw new ArchiveAwayException("the archive is full");
+        }
+        Runnable write = () -> {
+            objects.merge(key, new Entry(content, Instant.now()), (old, fresh) -> replace ? fresh : old);
+            writes.addAndGet(key.equals(ArchiveKeys.MARKER) ? 0 : 1);
+        };
+        synchronized (this) {
+            if (holding) {
+                heldWrites.add(write);
+                throw new ArchiveAwayException("the archive did not answer in time");
+            }
+            write.run();
+        }
+    }
+
+    private void answer(Duration timeout) throws ArchiveAwayException {
+        Duration wait = delay;
+        boolean late = wait.compareTo(timeout) > 0;
+        try {
+            if (wait.isPositive()) {
+                Thread.sleep(late ? timeout : wait);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ArchiveAwayException("the caller was interrupted", e);
+        }
+        if (away || late) {
+            throw new ArchiveAwayException("the archive does not answer");
+        }
+    }
+
+    private static StoredObject describe(String key, Entry entry) {
+        return new StoredObject(key, entry.content.length, entry.modified);
+    }
+}

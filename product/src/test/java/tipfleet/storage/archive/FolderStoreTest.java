@@ -1,0 +1,46 @@
+package tipfleet.storage.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tipfleet.storage.archive.Archives.TIMEOUT;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class FolderStoreTest extends ObjectStoreContract {
+    @Override
+    ObjectStore emptyStore() {
+        return new FolderStore(folder.resolve("archive"));
+    }
+
+    @Test
+    void readThatHangsEndsAtItsTimeout() throws Exception {
+        store.put("other", DIGITS, TIMEOUT);
+        Path pipe = folder.resolve("archive/hung");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+
+        assertThatThrownBy(() -> store.get("hung", Duration.ofMillis(200)))
+                .isInstanceOf(ArchiveAwayException.class)
+                .hasMessageContaining("no answer in 200 ms");
+        assertThat(store.get("other", TIMEOUT)).contains(DIGITS);
+        Files.newOutputStream(pipe).close();
+    }
+
+    @Test
+    void draftOfAWriterThatDiedIsNeverListedAndGoesAfterAnHour() throws IOException {
+        store.put("first", DIGITS, TIMEOUT);
+        Path draft = Files.write(folder.resolve("archive/.drafts/left"), DIGITS);
+        assertThat(store.listAll("", TIMEOUT)).hasSize(1);
+
+        Files.setLastModifiedTime(draft, FileTime.from(Instant.now().minus(Duration.ofHours(2))));
+        store.put("second", DIGITS, TIMEOUT);
+
+        assertThat(draft).doesNotExist();
+    }
+}
