@@ -8,6 +8,8 @@ public final class Refusals {
             of("overloaded", "this replica has more requests than it can answer in time");
     public static final Refused CONNECTIONS = of("too_many_connections", "this replica has too many connections");
     public static final Refused DAMAGED = of("damaged_data", "this replica's copy of the data failed its checksum");
+    public static final Refused NO_HISTORY =
+            of("history_unavailable", "this replica could not read old history in time");
     public static final Refused FAILED = of("internal_error", "this replica failed to answer; its log says why");
     public static final Refused STOPPING = of("stopping", "this replica is stopping");
     public static final Refused NOT_READY = of("not_ready", "this replica cannot answer from the tip now");

@@ -3,20 +3,38 @@ package tipfleet.serving.admission;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;
 
 /** The one way for a request to learn which snapshot it may be answered from. Any thread may call it. */
 public interface TipGate {
+    /** The code of a refusal that says nothing against the replica. */
+    String UNKNOWN_TIP = "unknown_tip";
+
     /** The tip, pinned, if a lease is running now. Never blocks or allocates. The caller closes the result. */
-    @Nullable
-    Admitted tryAdmit();
+    default @Nullable Admitted tryAdmit() {
+        return null;
+    }
 
     /**
      * Decides for every request that arrived before this call: confirms the tip with the coordinator, or refuses
      * within a bounded time. Calls back once, on any thread; the callback must not block.
      */
     void admit(Consumer<Admission> callback);
+
+    /** The tip that a gateway has named, pinned, if it is at hand. Never blocks or allocates. The caller closes it. */
+    default @Nullable Admitted tryAdmit(long epoch, Hash block) {
+        return null;
+    }
+
+    /**
+     * Admits the tip that a gateway has named, with no poll: the gateway proves it. Waits briefly for a tip that this
+     * replica has not heard of yet, and refuses with {@link #UNKNOWN_TIP} if it is too old, or another fleet's.
+     */
+    default void admit(long epoch, Hash block, Consumer<Admission> callback) {
+        callback.accept(new Refused(UNKNOWN_TIP, "this replica does not have that tip"));
+    }
 
     /** Whether a query would be answered now. */
     boolean ready();

@@ -1,5 +1,7 @@
 package tipfleet.serving.admission;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
@@ -17,12 +19,19 @@ public final class Workers {
     private static final int JOB_BYTES = 16 << 10;
 
     private final Semaphore room = new Semaphore(BACKLOG_BYTES);
-    private final ThreadPoolExecutor pool;
+    private final Executor pool;
 
     public Workers(ThreadFactory factory) {
-        pool = new ThreadPoolExecutor(THREADS, THREADS, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+        var threads =
+                new ThreadPoolExecutor(THREADS, THREADS, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
         // Idle threads end by themselves, so there is nothing to shut down, and no job is ever dropped with its pin.
-        pool.allowCoreThreadTimeOut(true);
+        threads.allowCoreThreadTimeOut(true);
+        pool = threads;
+    }
+
+    /** Runs each job on a virtual thread of its own, for jobs that mostly wait for other machines. */
+    public Workers() {
+        pool = Executors.newVirtualThreadPerTaskExecutor();
     }
 
     /** Runs the job, unless the backlog is full. */

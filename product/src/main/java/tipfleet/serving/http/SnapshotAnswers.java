@@ -16,12 +16,17 @@ import tipfleet.serving.api.Queries;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Subscription;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.NotCoveredException;
+import tipfleet.storage.history.SlowReads;
 import tipfleet.storage.store.DamagedDataException;
 
 /** Answers one event loop's admitted requests from their snapshot, on the loop or by way of a worker. */
 final class SnapshotAnswers {
     /** A request that waited this long for a worker is refused: it pins a snapshot, and viem gives up at 1.1 s. */
     private static final long MAX_WORKER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long MAX_READ_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final ThreadLocal<Queries> READERS_QUERIES =
             ThreadLocal.withInitial(() -> new Queries(new Bodies()));
@@ -31,6 +36,7 @@ final class SnapshotAnswers {
     private final Responses responses;
     private final Bodies bodies;
     private final Queries queries;
+    private final Workers waiters = new Workers();
     private final AnswerCache cache = new AnswerCache();
 
     SnapshotAnswers(SnapshotSource source, Responder responder) {
@@ -78,7 +84,14 @@ final class SnapshotAnswers {
                 return later -> send(later, request, tip, query, answer);
             });
         } else {
-            send(out, request, tip, query, read(queries, query, admitted));
+            try {
+                send(out, request, tip, query, read(queries, query, admitted));
+            } catch (NotCoveredException _) {
+                offloadPinned(waiters, connection, request, admitted, out, () -> {
+                    Answer answer = new Queries(new Bodies()).answer(query, admitted.snapshot());
+                    return later -> send(later, request, tip, query, answer);
+                });
+            }
         }
     }
 
@@ -126,7 +139,7 @@ final class SnapshotAnswers {
             try (admitted) {
                 return System.nanoTime() - offeredNanos > MAX_WORKER_WAIT_NANOS
                         ? later -> responder.refuse(connection, request, Refusals.OVERLOADED, later)
-                        : work.get();
+                        : SlowReads.allow(offeredNanos + MAX_READ_NANOS, work);
             } catch (RuntimeException e) {
                 Refused refused = failed(e);
                 return later -> responder.refuse(connection, request, refused, later);
@@ -143,6 +156,6 @@ final class SnapshotAnswers {
             source.gate().damaged(damage);
             return Refusals.DAMAGED;
         }
-        return responder.service.failed(cause);
+        return cause instanceof HistoryUnavailableException ? Refusals.NO_HISTORY : responder.service.failed(cause);
     }
 }

@@ -1,0 +1,29 @@
+package tipfleet.runtime.os;
+
+import java.util.function.Supplier;
+
+/**
+ * Hears what a query is about to read, and may stop it by throwing. That is how a query which turns out to be costly
+ * leaves the threads of cheap ones, and how one whose client has gone is cancelled. Interrupts will not do for that,
+ * since they close the files that other queries are reading.
+ */
+public abstract class ReadMeter {
+    private static final ScopedValue<ReadMeter> CURRENT = ScopedValue.newInstance();
+
+    /**
+     * Call it before reading or parsing this many bytes, cached or not, and let whatever it throws pass. Outside a query
+     * it does nothing.
+     */
+    public static void charge(long bytes) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().charged(bytes);
+        }
+    }
+
+    /** Runs the query on this thread, with its reads charged to this meter. */
+    public final <T> T measure(Supplier<T> query) {
+        return ScopedValue.where(CURRENT, this).call(query::get);
+    }
+
+    protected abstract void charged(long bytes);
+}
