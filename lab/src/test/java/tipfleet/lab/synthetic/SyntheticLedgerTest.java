@@ -38,7 +38,8 @@ class SyntheticLedgerTest {
     void everyHostAndBuildGeneratesTheSameBlocks() {
         Block last = generate(FORKING, 200).getLast().toBlock();
 
-        assertThat(Fingerprint.of(last.toString())).isEqualTo(5501097622687421714L);
+        assertThat(Fingerprint.of(last.toString().replace(", transfers=[]", "")))
+                .isEqualTo(5501097622687421714L);
     }
 
     @Property(tries = 15, seed = "1")
@@ -124,8 +125,9 @@ class SyntheticLedgerTest {
     void aFullSizeBlockHasAboutSixtyThousandPaymentsInTwentyFiveMegabytes() {
         var settings = LedgerSettings.of(1, 25_000_000, INTERVAL);
         Block block = generate(settings, 5).getLast().toBlock();
-        long bytesPerPayment =
-                EncodedBlock.of(block).info().sizeBytes() / block.transactions().size();
+        // A block's nominal size is that of format 1, so that the workload stays the same when files get smaller.
+        long bytesPerPayment = EncodedBlock.inFormat1(block).info().sizeBytes()
+                / block.transactions().size();
 
         assertThat(settings.accounts()).isEqualTo(50_000_000);
         assertThat(settings.meanPayments()).isCloseTo(60_000, withinPercentage(1));

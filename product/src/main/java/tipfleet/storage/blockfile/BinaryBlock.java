@@ -21,7 +21,8 @@ public final class BinaryBlock {
     /** "TFPB". */
     private static final int MAGIC = 0x54465042;
 
-    private static final int VERSION = 1;
+    /** Version 2 added transfers and binary amounts. Both say so in their own bytes, so one reader takes either. */
+    private static final int VERSION = 2;
 
     private BinaryBlock() {}
 
@@ -57,8 +58,9 @@ public final class BinaryBlock {
                 throw new InvalidBlockException("magic", "the body is not a binary block");
             }
             int version = in.getInt();
-            if (version != VERSION) {
-                throw new InvalidBlockException("version", "this feed reads version " + VERSION + ", not " + version);
+            if (version < 1 || version > VERSION) {
+                throw new InvalidBlockException(
+                        "version", "this feed reads versions up to " + VERSION + ", not " + version);
             }
             BlockHeader header = Fields.getHeader(in);
             int accountCount = in.getInt();

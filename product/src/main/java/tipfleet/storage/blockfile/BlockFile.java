@@ -2,7 +2,6 @@ package tipfleet.storage.blockfile;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Account;
-import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
@@ -26,8 +24,8 @@ import tipfleet.protocol.ledger.Transaction;
  * <p>Every method throws {@link DamagedFileException} rather than return bytes that fail their checksum.
  */
 public final class BlockFile {
-    /** Enough for most transactions to take one read. */
-    private static final int USUAL_FRAME_BYTES = 512;
+    /** Enough for a header's fields and bloom to take one read. */
+    private static final int USUAL_ETHEREUM_BYTES = 2048;
 
     private final BlockInfo info;
     private final Frames frames;
@@ -84,50 +82,62 @@ public final class BlockFile {
 
     /** Keeps the index in buffers from {@code memory}, which is given their sizes. */
     public BlockIndex loadIndex(IntFunction<ByteBuffer> memory) throws IOException {
-        return BlockIndex.load(frames, layout(), memory);
+        Layout layout = layout();
+        return layout.version() == 1
+                ? new Format1Index(frames, layout, memory)
+                : new Format2Index(frames, layout, memory);
     }
 
     public Bytes ethereum() throws IOException {
-        ByteBuffer payload = frames.read(layout().ethereum(), USUAL_FRAME_BYTES);
+        ByteBuffer payload = frames.read(layout().ethereum(), USUAL_ETHEREUM_BYTES);
         return Bytes.read(payload, payload.remaining());
     }
 
     /** The position of the transaction with that index, or the end of the last one for an index past it. */
     public int position(int index) throws IOException {
-        int slot = Math.clamp(index, 0, info.header().transactionCount());
-        ByteBuffer group = frames.read(Layout.groupPosition(slot / Layout.GROUP_POSITIONS), Layout.GROUP_BYTES);
-        return group.getInt(group.position() + slot % Layout.GROUP_POSITIONS * Integer.BYTES);
+        int count = info.header().transactionCount();
+        return new PositionList(frames, Layout.FRAME_BYTES, count + 1).get(Math.clamp(index, 0, count));
     }
 
     /** The transaction at a position that an index gave. */
+    public EncodedTransaction transaction(int position) throws IOException {
+        return EncodedTransaction.read(frames, position);
+    }
+
+    /** The same, decoded. */
     public <T> T transaction(int position, TransactionMapper<T> mapper) throws IOException {
-        return map(frames.read(position, USUAL_FRAME_BYTES), mapper);
+        return map(transaction(position), mapper);
+    }
+
+    /** Visits every transaction, in block order, while more are wanted. */
+    public void scan(EncodedTransaction.Visitor visitor) throws IOException {
+        scan(0, Integer.MAX_VALUE, visitor);
     }
 
     /** Visits up to {@code limit} transactions, in block order from {@code firstIndex}, while more are wanted. */
-    public <T> void transactions(int firstIndex, int limit, TransactionMapper<T> mapper, Predicate<T> wantsMore)
-            throws IOException {
+    public void scan(int firstIndex, int limit, EncodedTransaction.Visitor visitor) throws IOException {
         int count = Math.min(limit, info.header().transactionCount() - firstIndex);
         if (count > 0) {
             frames.scan(
                     position(firstIndex),
                     position(firstIndex + count),
-                    payload -> wantsMore.test(map(payload, mapper)));
+                    (position, payload) -> visitor.visit(new EncodedTransaction(position, payload)));
         }
     }
 
-    private <T> T map(ByteBuffer payload, TransactionMapper<T> mapper) {
-        return mapper.map(info.header(), (int) Fields.getVarint(payload, "index"), Fields.getTransaction(payload));
+    /** The same, decoded. */
+    public <T> void transactions(int firstIndex, int limit, TransactionMapper<T> mapper, Predicate<T> wantsMore)
+            throws IOException {
+        scan(firstIndex, limit, transaction -> wantsMore.test(map(transaction, mapper)));
     }
 
-    Block decode() throws IOException {
+    private <T> T map(EncodedTransaction transaction, TransactionMapper<T> mapper) {
+        return mapper.map(info.header(), transaction.index(), transaction.decode());
+    }
+
+    /** The block as it was published. */
+    public Block decode() throws IOException {
         BlockHeader header = info.header();
-        IntBuffer order =
-                frames.read(layout().accountOrder(), USUAL_FRAME_BYTES).asIntBuffer();
-        Account[] accounts = new Account[order.remaining()];
-        for (Table.Cursor entry = loadIndex().accounts().cursor(); entry.next(); ) {
-            accounts[order.get()] = Fields.getState(entry.value(), Address.read(entry.name()));
-        }
         List<Transaction> transactions = new ArrayList<>();
         transactions(0, header.transactionCount(), (_, _, transaction) -> transaction, transactions::add);
         return new Block(
@@ -136,8 +146,22 @@ public final class BlockFile {
                 header.parent(),
                 header.time(),
                 transactions,
-                Arrays.asList(accounts),
+                accountsAsPublished(),
                 ethereum());
+    }
+
+    private List<Account> accountsAsPublished() throws IOException {
+        List<Account> sorted = new ArrayList<>();
+        for (BlockIndex.AccountCursor entry = loadIndex().accounts(); entry.next(); ) {
+            sorted.add(Fields.getState(entry.state(), entry.address()));
+        }
+        Layout layout = layout();
+        ByteBuffer order = frames.read(layout.accountOrder(), Frames.OVERHEAD);
+        Account[] published = new Account[sorted.size()];
+        for (Account account : sorted) {
+            published[layout.version() == 1 ? order.getInt() : (int) Fields.getVarint(order, "place")] = account;
+        }
+        return Arrays.asList(published);
     }
 
     private Layout layout() throws IOException {

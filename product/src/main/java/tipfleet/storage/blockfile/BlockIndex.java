@@ -2,41 +2,41 @@ package tipfleet.storage.blockfile;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Hash;
 
-/**
- * A block file's three sorted tables, ready for look-ups. It takes about 2% of the file's size in memory.
- *
- * @param accounts from address to state, for {@link Fields#getState}
- * @param history from address to {@link HistoryRun}s
- * @param transactions from hash to position, as one int
- */
-public record BlockIndex(Table accounts, Table history, Table transactions) {
-    static final int HISTORY_KEY_BYTES = Address.BYTES + Integer.BYTES;
+/** Looks keys up in one block file. It takes about 3% of the file's size in memory, and any thread may use it. */
+public sealed interface BlockIndex permits Format1Index, Format2Index {
+    /** A position after every transaction of any block. */
+    int END = Integer.MAX_VALUE;
 
-    static BlockIndex load(Frames frames, Layout layout, IntFunction<ByteBuffer> memory) throws IOException {
-        return new BlockIndex(
-                new Table(frames, layout.accounts(), Address.BYTES, Address.BYTES, memory),
-                new Table(frames, layout.history(), Address.BYTES, HISTORY_KEY_BYTES, memory),
-                new Table(frames, layout.transactions(), Hash.BYTES, Hash.BYTES, memory));
+    /** Receives the positions of transactions, newest first. */
+    @FunctionalInterface
+    interface HistoryVisitor {
+        /** Returns whether it wants more. */
+        boolean visit(int position) throws IOException;
     }
+
+    /** The accounts that the block changed, in rising order. An entry may be read after a move that returned true. */
+    interface AccountCursor {
+        boolean next() throws IOException;
+
+        Address address();
+
+        /** A fresh view of what {@link Fields#getState} reads, and no more. It must not be changed. */
+        ByteBuffer state();
+    }
+
+    /** The account after this block, if the block changed it. The key must be that of the address. */
+    @Nullable
+    Account account(Key key, Address address) throws IOException;
+
+    @Nullable
+    EncodedTransaction transaction(Key hash) throws IOException;
 
     /** Visits the account's transactions before that position, and returns whether the visitor wants more. */
-    public boolean visitHistory(Key address, int before, HistoryRun.Visitor visitor) throws IOException {
-        if (!history.mayContain(address)) {
-            return true;
-        }
-        byte[] start = address.write(ByteBuffer.allocate(HISTORY_KEY_BYTES))
-                .putInt(HistoryRun.suffixBefore(before))
-                .array();
-        Table.Cursor cursor = history.cursor();
-        for (boolean valid = cursor.seek(start); valid && cursor.hasName(address); valid = cursor.next()) {
-            if (!HistoryRun.visit(cursor.keySuffix(), cursor.value(), before, visitor)) {
-                return false;
-            }
-        }
-        return true;
-    }
+    boolean visitHistory(Key address, int before, HistoryVisitor visitor) throws IOException;
+
+    AccountCursor accounts();
 }

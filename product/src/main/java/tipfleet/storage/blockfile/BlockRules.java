@@ -15,6 +15,9 @@ final class BlockRules {
     /** A query holds a transaction in memory whole, so one huge transaction could otherwise stop every replica. */
     static final int LARGEST_MEMBER_BYTES = 16 << 20;
 
+    /** Several times what fits an Ethereum block. As JSON, so many take about as much as the largest {@code data}. */
+    static final int MOST_TRANSFERS = 100_000;
+
     private BlockRules() {}
 
     /** Throws {@link InvalidBlockException} for the first field that breaks a rule. */
@@ -33,6 +36,9 @@ final class BlockRules {
             try {
                 checkSize(block.transactions().get(i).data(), "data");
                 checkSize(block.transactions().get(i).ethereum(), "ethereum");
+                if (block.transactions().get(i).transfers().size() > MOST_TRANSFERS) {
+                    throw new InvalidBlockException("transfers", "must not be more than " + MOST_TRANSFERS);
+                }
             } catch (InvalidBlockException e) {
                 throw e.within("transactions[" + i + "]");
             }

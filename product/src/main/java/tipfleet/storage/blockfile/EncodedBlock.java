@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Block;
 
@@ -14,16 +15,32 @@ public final class EncodedBlock {
     private final ByteBuffer bytes;
     private final ChunkDigests chunks;
 
-    private EncodedBlock(Block block) {
-        bytes = new Encoder(block).encode();
+    private EncodedBlock(Encoder encoder) {
+        bytes = encoder.encode();
         chunks = ChunkDigests.of(bytes);
-        info = new BlockInfo(block.header(), bytes.remaining(), chunks.root());
+        info = new BlockInfo(encoder.block.header(), bytes.remaining(), chunks.root());
     }
 
     /** Encodes a block, or throws {@link InvalidBlockException} if it breaks the {@link BlockRules}. */
     public static EncodedBlock of(Block block) {
         BlockRules.check(block);
-        return new EncodedBlock(block);
+        return new EncodedBlock(new Format2Encoder(block));
+    }
+
+    /**
+     * The file that was registered as {@code known}, in whichever format it has, if this block has the same content.
+     *
+     * @throws InvalidBlockException if the block breaks the {@link BlockRules}
+     */
+    public static Optional<EncodedBlock> matching(Block block, BlockInfo known) {
+        EncodedBlock newest = of(block);
+        return Optional.of(newest.info.equals(known) ? newest : inFormat1(block))
+                .filter(encoded -> encoded.info.equals(known));
+    }
+
+    /** The file that release 0.4.0 made of a block that keeps the {@link BlockRules}. */
+    public static EncodedBlock inFormat1(Block block) {
+        return new EncodedBlock(new Format1Encoder(block));
     }
 
     public BlockInfo info() {

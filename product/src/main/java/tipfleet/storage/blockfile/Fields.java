@@ -1,9 +1,11 @@
 package tipfleet.storage.blockfile;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -11,10 +13,11 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 
 /**
  * The binary form of the ledger's values, shared by the block file, the publishing form and the store. Buffers are
- * big-endian and backed by arrays.
+ * big-endian. A value's bytes describe themselves, so they may be copied from a file of either format to anywhere.
  *
  * <p>Readers may be given a stranger's bytes. They throw {@link BufferUnderflowException} or {@link
  * InvalidBlockException}, and never allocate more than the buffer holds.
@@ -24,6 +27,8 @@ public final class Fields {
 
     private static final int HAS_RECIPIENT = 1;
     private static final int SUCCEEDED = 2;
+    private static final int HAS_TRANSFERS = 4;
+    private static final int HAS_ASSET = 1;
     private static final int LONGEST_VARINT = 9;
 
     private Fields() {}
@@ -37,61 +42,134 @@ public final class Fields {
         return new BlockHeader(in.getLong(), Hash.read(in), Hash.read(in), in.getLong(), in.getInt());
     }
 
-    static int size(Transaction transaction) {
-        return 1
+    public static int size(Transaction transaction) {
+        int size = 1
                 + Hash.BYTES
                 + (transaction.to() == null ? 1 : 2) * Address.BYTES
-                + size(transaction.value())
-                + size(transaction.fee())
+                + Amounts.size(transaction.value())
+                + Amounts.size(transaction.fee())
                 + varintSize(transaction.nonce())
                 + size(transaction.data())
                 + size(transaction.ethereum());
+        if (!transaction.transfers().isEmpty()) {
+            size += varintSize(transaction.transfers().size());
+            for (Transfer transfer : transaction.transfers()) {
+                size += 1 + (transfer.asset() == null ? 2 : 3) * Address.BYTES + Amounts.size(transfer.value());
+            }
+        }
+        return size;
     }
 
-    static void putTransaction(ByteBuffer out, Transaction transaction) {
-        Address to = transaction.to();
-        out.put((byte) ((to == null ? 0 : HAS_RECIPIENT) | (transaction.succeeded() ? SUCCEEDED : 0)));
+    public static void putTransaction(ByteBuffer out, Transaction transaction) {
+        putTransaction(out, transaction, Amounts::put);
+    }
+
+    static void putTransaction(ByteBuffer out, Transaction transaction, BiConsumer<ByteBuffer, Amount> putAmount) {
+        List<Transfer> transfers = transaction.transfers();
+        out.put((byte) ((transaction.to() == null ? 0 : HAS_RECIPIENT)
+                | (transaction.succeeded() ? SUCCEEDED : 0)
+                | (transfers.isEmpty() ? 0 : HAS_TRANSFERS)));
         transaction.hash().write(out);
         transaction.from().write(out);
-        if (to != null) {
-            to.write(out);
+        putIfAny(out, transaction.to());
+        if (!transfers.isEmpty()) {
+            putVarint(out, transfers.size());
+            for (Transfer transfer : transfers) {
+                putIfAny(out.put((byte) (transfer.asset() == null ? 0 : HAS_ASSET)), transfer.asset());
+                putAmount.accept(transfer.to().write(transfer.from().write(out)), transfer.value());
+            }
         }
-        putAmount(out, transaction.value());
-        putAmount(out, transaction.fee());
+        putAmount.accept(out, transaction.value());
+        putAmount.accept(out, transaction.fee());
         putVarint(out, transaction.nonce());
         putBytes(out, transaction.data());
         putBytes(out, transaction.ethereum());
     }
 
-    static Transaction getTransaction(ByteBuffer in) {
-        int flags = in.get();
-        if ((flags & ~(HAS_RECIPIENT | SUCCEEDED)) != 0) {
-            throw new InvalidBlockException("flags", "an unknown bit is set");
-        }
+    public static Transaction getTransaction(ByteBuffer in) {
+        int flags = getFlags(in, HAS_RECIPIENT | SUCCEEDED | HAS_TRANSFERS);
+        Hash hash = Hash.read(in);
+        Address from = Address.read(in);
+        Address to = getIf(in, flags & HAS_RECIPIENT);
+        List<Transfer> transfers = getTransfers(in, flags);
         return new Transaction(
-                Hash.read(in),
-                Address.read(in),
-                (flags & HAS_RECIPIENT) == 0 ? null : Address.read(in),
-                getAmount(in, "value"),
-                getAmount(in, "fee"),
+                hash,
+                from,
+                to,
+                Amounts.get(in, "value"),
+                Amounts.get(in, "fee"),
                 getVarint(in, "nonce"),
                 (flags & SUCCEEDED) != 0,
                 getBytes(in, "data"),
-                getBytes(in, "ethereum"));
+                getBytes(in, "ethereum"),
+                transfers);
+    }
+
+    /** Reads the start of a transaction, as far as its hash. */
+    static Hash getHash(ByteBuffer in) {
+        in.get();
+        return Hash.read(in);
+    }
+
+    /** Reads the start of a transaction, as far as it names accounts. */
+    static List<Address> getParties(ByteBuffer in) {
+        int flags = in.get();
+        in.position(in.position() + Hash.BYTES);
+        return Transaction.parties(Address.read(in), getIf(in, flags & HAS_RECIPIENT), getTransfers(in, flags));
+    }
+
+    private static List<Transfer> getTransfers(ByteBuffer in, int flags) {
+        if ((flags & HAS_TRANSFERS) == 0) {
+            return List.of();
+        }
+        List<Transfer> transfers = new ArrayList<>();
+        for (long count = getVarint(in, "transfers"); transfers.size() < count; ) {
+            try {
+                Address asset = getIf(in, getFlags(in, HAS_ASSET));
+                transfers.add(new Transfer(asset, Address.read(in), Address.read(in), Amounts.get(in, "value")));
+            } catch (InvalidBlockException e) {
+                throw e.within("transfers[" + transfers.size() + "]");
+            }
+        }
+        return transfers;
+    }
+
+    private static int getFlags(ByteBuffer in, int known) {
+        int flags = in.get();
+        if ((flags & ~known) != 0) {
+            throw new InvalidBlockException("flags", "an unknown bit is set");
+        }
+        return flags;
+    }
+
+    private static void putIfAny(ByteBuffer out, @Nullable Address address) {
+        if (address != null) {
+            address.write(out);
+        }
+    }
+
+    private static @Nullable Address getIf(ByteBuffer in, int flag) {
+        return flag == 0 ? null : Address.read(in);
     }
 
     /** The size of an account's state: its balance and nonce, without its address. */
-    static int stateSize(Account account) {
-        return size(account.balance()) + varintSize(account.nonce());
+    public static int stateSize(Account account) {
+        return Amounts.size(account.balance()) + varintSize(account.nonce());
     }
 
-    static void putState(ByteBuffer out, Account account) {
-        putAmount(out, account.balance());
+    public static void putState(ByteBuffer out, Account account) {
+        Amounts.put(out, account.balance());
         putVarint(out, account.nonce());
     }
 
     public static Account getState(ByteBuffer in, Address address) {
-        return new Account(address, getAmount(in, "balance"), getVarint(in, "nonce"));
+        return new Account(address, Amounts.get(in, "balance"), getVarint(in, "nonce"));
+    }
+
+    /** Moves past a state whose bytes have passed their checksum. */
+    public static void skipState(ByteBuffer in) {
+        Amounts.skip(in);
+        getVarint(in, "nonce");
     }
 
     static int size(Bytes bytes) {
@@ -111,35 +189,12 @@ public final class Fields {
         return length == 0 ? Bytes.EMPTY : Bytes.read(in, (int) length);
     }
 
-    private static int size(Amount amount) {
-        return 1 + amount.digits().length();
-    }
-
-    /** Amounts stay decimal digits: every read writes them as text, and nothing computes with them. */
-    private static void putAmount(ByteBuffer out, Amount amount) {
-        out.put((byte) amount.digits().length()).put(amount.digits().getBytes(ISO_8859_1));
-    }
-
-    private static Amount getAmount(ByteBuffer in, String field) {
-        int length = Byte.toUnsignedInt(in.get());
-        if (length > in.remaining()) {
-            throw new BufferUnderflowException();
-        }
-        String digits = new String(in.array(), in.arrayOffset() + in.position(), length, ISO_8859_1);
-        in.position(in.position() + length);
-        try {
-            return new Amount(digits);
-        } catch (IllegalArgumentException e) {
-            throw new InvalidBlockException(field, String.valueOf(e.getMessage()));
-        }
-    }
-
-    static int varintSize(long value) {
+    public static int varintSize(long value) {
         return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
     }
 
     /** Unsigned LEB128. */
-    static void putVarint(ByteBuffer out, long value) {
+    public static void putVarint(ByteBuffer out, long value) {
         long rest = value;
         for (; (rest >>> 7) != 0; rest >>>= 7) {
             out.put((byte) (rest | 0x80));
@@ -147,7 +202,8 @@ public final class Fields {
         out.put((byte) rest);
     }
 
-    static long getVarint(ByteBuffer in, String field) {
+    /** The field's name is for the error, if the number is too large. */
+    public static long getVarint(ByteBuffer in, String field) {
         long value = 0;
         for (int i = 0; i < LONGEST_VARINT; i++) {
             byte next = in.get();

@@ -11,7 +11,11 @@ final class FrameWriter {
 
     FrameWriter(ByteBuffer out, Hash block) {
         this.out = out;
-        this.salt = Key.fingerprint(block);
+        this.salt = Frames.salt(block);
+    }
+
+    long salt() {
+        return salt;
     }
 
     /** Where the next frame will start. */
@@ -19,16 +23,28 @@ final class FrameWriter {
         return out.position();
     }
 
-    /** Starts a frame, and returns the buffer to put its payload in. */
+    /** Starts a frame with a long length, and returns the buffer to put its payload in. */
     ByteBuffer begin() {
         start = out.position();
         return out.putInt(0);
     }
 
+    /** The same for a payload of a known size, with a short length if that can hold it. */
+    ByteBuffer begin(int payloadBytes) {
+        if (payloadBytes >= Frames.SHORT) {
+            return begin();
+        }
+        start = out.position();
+        return out.putShort((short) (Frames.SHORT + payloadBytes));
+    }
+
     /** Ends the frame, and returns its position. */
     int end() {
-        int length = out.position() - start - Integer.BYTES;
-        out.putInt(start, length).putInt(Frames.checksum(out.array(), out.arrayOffset() + start, length, salt, start));
+        int length = out.position() - start;
+        if (out.get(start) >= 0) {
+            out.putInt(start, length - Integer.BYTES);
+        }
+        out.putInt(Frames.checksum(out.array(), out.arrayOffset() + start, length, salt, start));
         return start;
     }
 }

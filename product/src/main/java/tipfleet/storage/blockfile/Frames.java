@@ -4,16 +4,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.ReadMeter;
 
 /**
- * Reads a block file's frames: {@code length, payload, checksum}.
+ * Reads a block file's frames: {@code length, payload, checksum}. The length has two bytes if its top bit is set, and
+ * four if not.
  *
  * <p>Every read copies a frame to the heap and checks the copy, so no later change to the file can reach an answer. The
  * checksum is bound to the block and the position, so good bytes in the wrong place fail it too.
  */
 final class Frames {
+    /** The length and checksum of a frame with a long length. */
     static final int OVERHEAD = 2 * Integer.BYTES;
 
+    /** Marks a short length, and is one more than the largest. */
+    static final int SHORT = 0x8000;
+
+    private static final int SMALLEST_FRAME = Short.BYTES + Integer.BYTES;
     private static final int SPAN_BYTES = 64 * 1024;
 
     private final ByteSource source;
@@ -23,82 +30,99 @@ final class Frames {
     Frames(ByteSource source, Hash block, long fileBytes) {
         this.source = source;
         this.fileBytes = fileBytes;
-        this.salt = Key.fingerprint(block);
+        this.salt = salt(block);
     }
 
     @FunctionalInterface
     interface Visitor {
         /** Returns whether it wants more. */
-        boolean visit(ByteBuffer payload) throws IOException;
+        boolean visit(int position, ByteBuffer payload) throws IOException;
     }
 
-    /** The checksum of the frame that starts at {@code start} in the array and at {@code position} in the file. */
-    static int checksum(byte[] bytes, int start, int payloadBytes, long salt, int position) {
+    static long salt(Hash block) {
+        return Key.fingerprint(block);
+    }
+
+    /** The checksum of a frame's length and payload, which start at {@code start} here and {@code position} there. */
+    static int checksum(byte[] bytes, int start, int length, long salt, int position) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes, start, Integer.BYTES + payloadBytes);
+        crc.update(bytes, start, length);
         return (int) (crc.getValue() ^ Mix.fold(salt, position));
+    }
+
+    /**
+     * Checks the frame that starts at index 0 of the buffer, and narrows the buffer to its payload.
+     *
+     * @param position the frame's place in the file
+     */
+    static ByteBuffer payload(ByteBuffer frame, long salt, int position) throws DamagedFileException {
+        if (!startsWithWholeFrame(frame)) {
+            throw damaged(position);
+        }
+        int end = (int) claimedBytes(frame) - Integer.BYTES;
+        if (frame.getInt(end) != checksum(frame.array(), frame.arrayOffset(), end, salt, position)) {
+            throw damaged(position);
+        }
+        return frame.limit(end).position(frame.get(0) < 0 ? Short.BYTES : Integer.BYTES);
+    }
+
+    /** The size of the whole frame around a payload that this class gave. */
+    static int frameBytes(ByteBuffer payload) {
+        return payload.limit() + Integer.BYTES;
+    }
+
+    long salt() {
+        return salt;
     }
 
     /** The payload of one frame. It takes a second read if the frame is larger than expected. */
     ByteBuffer read(int position, int expectedBytes) throws IOException {
-        ByteBuffer bytes = span(position, (int) Math.clamp(fileBytes - position, OVERHEAD, expectedBytes));
-        if (!startsWithWholeFrame(bytes)) {
-            bytes = span(position, claimedBytes(bytes));
-        }
-        return bytes.limit(Integer.BYTES + verify(bytes, position)).position(Integer.BYTES);
+        return payload(atLeastOneFrame(position, expectedBytes), salt, position);
     }
 
     /** Visits the frames that fill a range, a bounded span at a time, for as long as the visitor wants more. */
     void scan(int from, int to, Visitor visitor) throws IOException {
         for (int position = from; position < to; ) {
-            ByteBuffer span = span(position, Math.min(SPAN_BYTES, to - position));
-            if (!startsWithWholeFrame(span)) {
-                span = span(position, claimedBytes(span));
-            }
+            ByteBuffer span = atLeastOneFrame(position, Math.min(SPAN_BYTES, to - position));
             do {
-                int start = span.position();
-                int length = verify(span, position);
-                if (!visitor.visit(span.slice(start + Integer.BYTES, length))) {
+                ByteBuffer payload = payload(span.slice(), salt, position);
+                int frameBytes = frameBytes(payload);
+                if (!visitor.visit(position, payload)) {
                     return;
                 }
-                span.position(start + OVERHEAD + length);
-                position += OVERHEAD + length;
+                span.position(span.position() + frameBytes);
+                position += frameBytes;
             } while (startsWithWholeFrame(span));
         }
     }
 
+    private ByteBuffer atLeastOneFrame(int position, int expectedBytes) throws IOException {
+        ByteBuffer bytes = span(position, Math.max(SMALLEST_FRAME, Math.min(fileBytes - position, expectedBytes)));
+        return startsWithWholeFrame(bytes) ? bytes : span(position, claimedBytes(bytes));
+    }
+
     /** Unchecked bytes. */
     private ByteBuffer span(int position, long length) throws IOException {
-        if (position < 0 || length < OVERHEAD || position + length > fileBytes) {
+        if (position < 0 || position + length > fileBytes) {
             throw damaged(position);
         }
+        ReadMeter.charge(length);
         byte[] bytes = new byte[(int) length];
         source.read(position, bytes);
         return ByteBuffer.wrap(bytes);
     }
 
     private static boolean startsWithWholeFrame(ByteBuffer bytes) {
-        return bytes.remaining() >= OVERHEAD && claimedBytes(bytes) <= bytes.remaining();
+        return bytes.remaining() >= SMALLEST_FRAME && claimedBytes(bytes) <= bytes.remaining();
     }
 
     /** The size of the frame at the buffer's position, if its length is undamaged. */
     private static long claimedBytes(ByteBuffer bytes) {
-        return Integer.toUnsignedLong(bytes.getInt(bytes.position())) + OVERHEAD;
+        int first = bytes.getInt(bytes.position());
+        return first < 0 ? (first >>> Short.SIZE) - SHORT + SMALLEST_FRAME : (long) first + OVERHEAD;
     }
 
-    /** Checks the frame at the buffer's position, and returns the length of its payload. */
-    private int verify(ByteBuffer bytes, int position) throws DamagedFileException {
-        int start = bytes.position();
-        int length = bytes.getInt(start);
-        if (!startsWithWholeFrame(bytes)
-                || bytes.getInt(start + Integer.BYTES + length)
-                        != checksum(bytes.array(), bytes.arrayOffset() + start, length, salt, position)) {
-            throw damaged(position);
-        }
-        return length;
-    }
-
-    private DamagedFileException damaged(int position) {
+    private static DamagedFileException damaged(int position) {
         return new DamagedFileException("the frame at byte " + position + " fails its checksum");
     }
 }

@@ -35,6 +35,10 @@ public final class Key {
         return fingerprint;
     }
 
+    boolean is(Hash hash) {
+        return hash.equals(Hash.of(bytes));
+    }
+
     /** Callers must not change the array. */
     byte[] bytes() {
         return bytes;

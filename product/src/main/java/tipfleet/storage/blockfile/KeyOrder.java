@@ -26,11 +26,21 @@ final class KeyOrder {
             while (to < packed.length && (packed[to] ^ packed[from]) >>> Integer.SIZE == 0) {
                 to++;
             }
-            if (to - from > 1) {
+            if (!allEqual(keys, order, from, to)) {
                 sortByWholeKey(keys, order, from, to);
             }
         }
         return order;
+    }
+
+    /** Nearly every tie is one busy account, named many times. */
+    private static boolean allEqual(List<?> keys, int[] order, int from, int to) {
+        for (int i = from + 1; i < to; i++) {
+            if (!keys.get(order[i]).equals(keys.get(order[from]))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static <K extends Comparable<K>> void sortByWholeKey(List<K> keys, int[] order, int from, int to) {

@@ -1,7 +1,10 @@
 package tipfleet.storage.blockfile;
 
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * A sorted table in a block file. Its directory (each page's first key, and a filter) is held in memory, so an absent
  * key rarely costs a read and a present one costs one.
  *
- * <p>A key is a name (a hash or an address) and, in the history table, a suffix.
+ * <p>A key is a name (a hash or an address) and, in format 1's history table, a suffix.
  */
-public final class Table {
+final class Table {
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private final Frames frames;
     private final int nameBytes;
     private final int keyBytes;
@@ -36,7 +41,8 @@ public final class Table {
     }
 
     /** The value for that name, as the remaining bytes of a buffer. */
-    public @Nullable ByteBuffer get(Key name) throws IOException {
+    @Nullable
+    ByteBuffer get(Key name) throws IOException {
         if (!mayContain(name)) {
             return null;
         }
@@ -45,7 +51,7 @@ public final class Table {
     }
 
     /** A cursor before the first entry. */
-    public Cursor cursor() {
+    Cursor cursor() {
         return new Cursor();
     }
 
@@ -93,7 +99,7 @@ public final class Table {
     }
 
     /** A place in the table. Its entry may be read after a move that returned true. */
-    public final class Cursor {
+    final class Cursor {
         private static final byte[] NO_PAGE = {};
 
         private byte[] bytes = NO_PAGE;
@@ -103,33 +109,26 @@ public final class Table {
 
         private Cursor() {}
 
-        public boolean next() throws IOException {
+        boolean next() throws IOException {
             if (at < end) {
                 at += keyBytes + 1 + valueLength();
             }
             return at < end || load(page + 1);
         }
 
-        /** Compares names with the entry of a cursor in the same table of another block. */
-        public int compareName(Cursor other) {
-            return Arrays.compareUnsigned(bytes, at, at + nameBytes, other.bytes, other.at, other.at + nameBytes);
-        }
-
-        public void copyName(ByteBuffer out) {
-            out.put(bytes, at, nameBytes);
-        }
-
-        public void copyValue(ByteBuffer out) {
-            out.put(bytes, at + keyBytes + 1, valueLength());
-        }
-
-        public int keySuffix() {
+        int keySuffix() {
             return ByteBuffer.wrap(bytes).getInt(at + nameBytes);
         }
 
         /** Moves to the first entry at or after the key. */
         boolean seek(byte[] key) throws IOException {
-            boolean valid = load(pageFor(ByteBuffer.wrap(key)));
+            ByteBuffer words = ByteBuffer.wrap(key);
+            boolean valid = load(pageFor(words));
+            // The first word decides nearly every comparison.
+            long head = words.getLong(0);
+            while (valid && Long.compareUnsigned((long) WORD.get(bytes, at), head) < 0) {
+                valid = next();
+            }
             while (valid && compare(bytes, at, key) < 0) {
                 valid = next();
             }

@@ -9,12 +9,9 @@ import java.util.TreeMap;
 import org.rocksdb.RocksDBException;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.storage.blockfile.BlockIndex;
-import tipfleet.storage.blockfile.HistoryRun;
 
 /**
- * Writes a batch as one RocksDB table, a part at a time. Block files' tables are already sorted, so this only merges and
- * copies. It throws {@link DamagedDataException} if a block file is at fault.
+ * Writes a batch as one RocksDB table, a part at a time. It throws {@link DamagedDataException} if a block file is at fault.
  */
 final class BatchTable {
     private final TableFile out;
@@ -27,13 +24,12 @@ final class BatchTable {
 
     private final HistoryEntry historyEntry = new HistoryEntry();
     private final ByteBuffer address = ByteBuffer.allocate(Address.BYTES);
-    private final ByteBuffer run = ByteBuffer.allocate(HistoryRun.LONGEST_VALUE_BYTES);
 
     BatchTable(Batch batch, BlockFiles files, TableFile out) {
         this.out = out;
-        accounts = new TableMerge(batch.finalBlocks(), BlockIndex::accounts, files);
-        history = new TableMerge(batch.finalBlocks(), BlockIndex::history, files);
-        transactions = new TableMerge(batch.finalBlocks(), BlockIndex::transactions, files);
+        accounts = new TableMerge(batch.finalBlocks(), SortedEntries::accounts, files);
+        history = new TableMerge(batch.finalBlocks(), SortedEntries::history, files);
+        transactions = new TableMerge(batch.finalBlocks(), SortedEntries::transactions, files);
         Map<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
         for (Settled entry : batch.entries()) {
             byte[] record = SettledRecord.encode(entry);
@@ -68,20 +64,16 @@ final class BatchTable {
     }
 
     private void writeAccount() throws RocksDBException {
-        accounts.entry().copyName(out.key.put(BaseKeys.ACCOUNT));
-        accounts.entry().copyValue(out.value);
+        out.key.put(BaseKeys.ACCOUNT).put(accounts.entry().name());
+        out.value.put(accounts.entry().value());
         out.put();
         accounts.nextName();
     }
 
     private void writeHistory() throws RocksDBException {
-        history.entry().copyName(address.clear());
+        address.clear().put(history.entry().name());
         do {
-            history.entry().copyValue(run.clear());
-            for (run.flip(); run.hasRemaining(); ) {
-                addPlace(run.getInt());
-            }
-            addPlace(~history.entry().keySuffix());
+            addPlace(history.entry().value().getInt());
         } while (history.nextOfName());
         putHistoryEntry();
     }
@@ -99,8 +91,8 @@ final class BatchTable {
     }
 
     private void writeTransaction() throws RocksDBException {
-        transactions.entry().copyName(out.key.put(BaseKeys.TRANSACTION));
-        transactions.entry().copyValue(out.value.putLong(transactions.height()));
+        out.key.put(BaseKeys.TRANSACTION).put(transactions.entry().name());
+        out.value.putLong(transactions.height()).put(transactions.entry().value());
         out.put();
         transactions.nextName();
     }

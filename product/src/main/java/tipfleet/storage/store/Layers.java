@@ -12,6 +12,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EncodedTransaction;
 import tipfleet.storage.blockfile.Fields;
 import tipfleet.storage.blockfile.Key;
 
@@ -116,9 +117,9 @@ final class Layers implements AutoCloseable {
         Key key = Key.of(hash);
         for (IndexedBlock block : newestFirst) {
             try {
-                ByteBuffer position = block.index().transactions().get(key);
-                if (position != null) {
-                    return block.file().transaction(position.getInt(), StoredTransaction::new);
+                EncodedTransaction found = block.index().transaction(key);
+                if (found != null) {
+                    return new StoredTransaction(block.info().header(), found.index(), found.decode());
                 }
             } catch (IOException e) {
                 throw files.failed(block.info(), e);
@@ -141,9 +142,9 @@ final class Layers implements AutoCloseable {
         Key key = Key.of(address);
         for (int i = firstAtOrBelow(height); i < newestFirst.length; i++) {
             try {
-                ByteBuffer state = newestFirst[i].index().accounts().get(key);
-                if (state != null) {
-                    return Fields.getState(state, address);
+                Account account = newestFirst[i].index().account(key, address);
+                if (account != null) {
+                    return account;
                 }
             } catch (IOException e) {
                 throw files.failed(newestFirst[i].info(), e);

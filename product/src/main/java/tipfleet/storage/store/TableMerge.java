@@ -1,47 +1,55 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.Function;
-import tipfleet.protocol.ledger.Hash;
-import tipfleet.storage.blockfile.BlockIndex;
-import tipfleet.storage.blockfile.Table;
+import java.util.Queue;
 
 /** Reads the same table of several blocks as one: in order of name, and for each name from the newest block down. */
 final class TableMerge {
     private final PriorityQueue<Source> sources = new PriorityQueue<>();
     private final BlockFiles files;
-    private final byte[] lastName = new byte[Hash.BYTES];
+    private final Queue<IndexedBlock> unopened;
+    private final Opener opener;
 
-    TableMerge(List<IndexedBlock> blocks, Function<BlockIndex, Table> table, BlockFiles files) {
+    interface Opener {
+        SortedEntries open(IndexedBlock block) throws IOException;
+    }
+
+    TableMerge(List<IndexedBlock> blocks, Opener opener, BlockFiles files) {
         this.files = files;
-        for (IndexedBlock block : blocks) {
-            advance(new Source(block, table.apply(block.index()).cursor()));
-        }
+        this.unopened = new ArrayDeque<>(blocks);
+        this.opener = opener;
     }
 
     boolean hasEntry() {
+        for (IndexedBlock block = unopened.poll(); block != null; block = unopened.poll()) {
+            try {
+                advance(new Source(block, opener.open(block)));
+            } catch (IOException e) {
+                throw files.failed(block.info(), e);
+            }
+        }
         return !sources.isEmpty();
     }
 
-    Table.Cursor entry() {
-        return sources.element().cursor;
+    SortedEntries entry() {
+        return sources.element().entries;
     }
 
     /** The height of the block that the entry is from. */
     long height() {
-        return sources.element().height;
+        return sources.element().block.info().height();
     }
 
     /** Moves on by one entry, and returns whether that has the same name. */
     boolean nextOfName() {
         Source source = sources.remove();
-        source.name.get(0, lastName);
+        byte[] lastName = source.entries.name();
         advance(source);
-        return hasEntry() && Arrays.equals(sources.element().name.array(), lastName);
+        return hasEntry() && Arrays.equals(entry().name(), lastName);
     }
 
     /** Moves on, past any older blocks' entries for the same name. */
@@ -53,9 +61,7 @@ final class TableMerge {
 
     private void advance(Source source) {
         try {
-            if (source.cursor.next()) {
-                source.cursor.copyName(source.name.clear());
-                source.head = source.name.getLong(0);
+            if (source.entries.next()) {
                 sources.add(source);
             }
         } catch (IOException e) {
@@ -63,25 +69,13 @@ final class TableMerge {
         }
     }
 
-    private static final class Source implements Comparable<Source> {
-        final IndexedBlock block;
-        final Table.Cursor cursor;
-        final long height;
-        final ByteBuffer name = ByteBuffer.allocate(Hash.BYTES);
-
-        /** The start of the name, which decides nearly every comparison. */
-        long head;
-
-        Source(IndexedBlock block, Table.Cursor cursor) {
-            this.block = block;
-            this.cursor = cursor;
-            this.height = block.info().height();
-        }
-
+    private record Source(IndexedBlock block, SortedEntries entries) implements Comparable<Source> {
         @Override
         public int compareTo(Source other) {
-            int order = head == other.head ? cursor.compareName(other.cursor) : Long.compareUnsigned(head, other.head);
-            return order != 0 ? order : Long.compare(other.height, height);
+            int order = Arrays.compareUnsigned(entries.name(), other.entries.name());
+            return order != 0
+                    ? order
+                    : Long.compare(other.block.info().height(), block.info().height());
         }
     }
 }

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -34,7 +36,7 @@ class BlockFileTest {
 
     @Property(tries = 60, seed = "1")
     void aBlockComesBackAsItWasPublished(@ForAll long seed, @ForAll @IntRange(max = 300) int size) throws IOException {
-        Block block = new RandomBlocks(seed, 200, 300).block(5, PARENT, size);
+        Block block = new RandomBlocks(seed, 200, 300).withTransfers().block(5, PARENT, size);
         Path file = Files.createTempFile("block", null);
         try {
             assertThat(roundTrip(block, file)).isEqualTo(block);
@@ -46,10 +48,93 @@ class BlockFileTest {
     /** Registered digests outlive releases: a block posted again must encode to the bytes that it had before. */
     @Test
     void theBytesOfVersionOneNeverChange() {
-        assertThat(EncodedBlock.of(new RandomBlocks(1, 100, 200).block(5, PARENT, 150))
+        assertThat(EncodedBlock.inFormat1(new RandomBlocks(1, 100, 200).block(5, PARENT, 150))
                         .info()
                         .digest())
                 .hasToString("0x32cf66ebcded16b19947ac4ba7e7b36f465ee37c5aba12895bfa3b54329490d6");
+    }
+
+    @Test
+    void theBytesOfVersionTwoNeverChange() {
+        Block block = new RandomBlocks(1, 100, 200).withTransfers().block(5, PARENT, 150);
+
+        assertThat(EncodedBlock.of(block).info().digest())
+                .hasToString("0x64ec98d428d3ef89448379117b04c9e10e877ff3f0cf5687625e4ed49d58455d");
+    }
+
+    @Test
+    void aBlockPostedAgainIsRecognisedInTheFormatThatItWasRegisteredIn() {
+        Block block = new RandomBlocks(1, 100, 200).withTransfers().block(5, PARENT, 150);
+        Block changed = new Block(5, block.hash(), PARENT, block.time(), block.transactions(), List.of(), Bytes.EMPTY);
+
+        for (EncodedBlock known : List.of(EncodedBlock.of(block), EncodedBlock.inFormat1(block))) {
+            assertThat(EncodedBlock.matching(block, known.info()).map(EncodedBlock::bytes))
+                    .contains(known.bytes());
+            assertThat(EncodedBlock.matching(changed, known.info())).isEmpty();
+        }
+    }
+
+    @Property(tries = 40, seed = "2")
+    void everyLookUpAgreesWithTheBlockInEitherFormat(
+            @ForAll long seed, @ForAll @IntRange(max = 400) int size, @ForAll boolean old) throws IOException {
+        RandomBlocks blocks = new RandomBlocks(seed, 60, 500);
+        Block block = (old ? blocks : blocks.withTransfers()).block(5, PARENT, size);
+        EncodedBlock encoded = old ? EncodedBlock.inFormat1(block) : EncodedBlock.of(block);
+        BlockFile file = new BlockFile(
+                encoded.info(), (position, into) -> encoded.bytes().get((int) position, into));
+        BlockIndex index = file.loadIndex();
+
+        assertThat(file.decode()).isEqualTo(block);
+        for (Hash hash : blocks.transactionHashes) {
+            assertThat(Optional.ofNullable(index.transaction(Key.of(hash))).map(EncodedTransaction::decode))
+                    .isEqualTo(block.transactions().stream()
+                            .filter(each -> each.hash().equals(hash))
+                            .findAny());
+        }
+        for (Address address : blocks.addresses) {
+            assertThat(Optional.ofNullable(index.account(Key.of(address), address)))
+                    .isEqualTo(block.accounts().stream()
+                            .filter(each -> each.address().equals(address))
+                            .findAny());
+            for (int before : new int[] {0, size / 3, size}) {
+                List<Transaction> found = new ArrayList<>();
+                int end = before == size ? BlockIndex.END : file.position(before);
+                index.visitHistory(
+                        Key.of(address),
+                        end,
+                        at -> found.add(file.transaction(at).decode()));
+                assertThat(found.reversed())
+                        .isEqualTo(block.transactions().subList(0, before).stream()
+                                .filter(each -> each.parties().contains(address))
+                                .toList());
+            }
+        }
+    }
+
+    @Property(tries = 10, seed = "3")
+    void aPointerIsReadWithOneRangeOfTheFile(@ForAll long seed, @ForAll boolean old) throws IOException {
+        RandomBlocks blocks = new RandomBlocks(seed, 60, 100);
+        Block block = (old ? blocks : blocks.withTransfers()).block(5, PARENT, 50);
+        EncodedBlock encoded = old ? EncodedBlock.inFormat1(block) : EncodedBlock.of(block);
+        List<EncodedTransaction> scanned = new ArrayList<>();
+        new BlockFile(encoded.info(), (position, into) -> encoded.bytes().get((int) position, into)).scan(scanned::add);
+
+        assertThat(scanned).hasSize(50);
+        for (EncodedTransaction each : scanned) {
+            Transaction expected = block.transactions().get(each.index());
+            byte[] range = new byte[each.frameBytes()];
+            encoded.bytes().get(each.position(), range);
+
+            assertThat(each.parties()).isEqualTo(expected.parties());
+            assertThat(EncodedTransaction.ofFrame(block.hash(), each.position(), range)
+                            .decode())
+                    .isEqualTo(expected);
+            assertThatThrownBy(() -> EncodedTransaction.ofFrame(block.hash(), each.position() + 1, range))
+                    .isInstanceOf(DamagedFileException.class);
+            assertThatThrownBy(() -> EncodedTransaction.ofFrame(
+                            block.hash(), each.position(), Arrays.copyOf(range, range.length - 1)))
+                    .isInstanceOf(DamagedFileException.class);
+        }
     }
 
     @Test
@@ -79,20 +164,21 @@ class BlockFileTest {
 
         reads.clear();
         for (int i = 0; i < count; i++) {
-            assertThat(index.transactions().get(Key.of(new Hash(0, 0, 0, i)))).isNotNull();
+            assertThat(index.transaction(Key.of(new Hash(0, 0, 0, i)))).isNotNull();
         }
-        assertThat(reads).hasSize(count);
+        assertThat(reads).hasSizeBetween(count, count + count / 1000);
 
         reads.clear();
         for (int i = count; i < 2 * count; i++) {
-            assertThat(index.transactions().get(Key.of(new Hash(0, 0, 0, i)))).isNull();
+            assertThat(index.transaction(Key.of(new Hash(0, 0, 0, i)))).isNull();
         }
-        assertThat(reads).hasSizeLessThan(count / 100);
+        assertThat(reads).hasSizeLessThan(count / 1000);
     }
 
     @Test
     void everyByteOfTheFileIsUnderAChecksum() throws IOException {
-        EncodedBlock encoded = EncodedBlock.of(new RandomBlocks(3, 6, 8).block(5, PARENT, 8));
+        EncodedBlock encoded =
+                EncodedBlock.of(new RandomBlocks(3, 2, 55).withTransfers().block(5, PARENT, 55));
         byte[] bytes = new byte[(int) encoded.info().sizeBytes()];
         encoded.bytes().get(bytes);
         BlockFile file = new BlockFile(
@@ -138,13 +224,13 @@ class BlockFileTest {
         ByteBuffer later = ByteBuffer.allocate(Layout.FRAME_BYTES);
         FrameWriter frames = new FrameWriter(later, encoded.info().hash());
         frames.begin().put(encoded.bytes().slice(Integer.BYTES, Layout.FRAME_BYTES - Frames.OVERHEAD));
-        later.putInt(2 * Integer.BYTES, 2);
+        later.putInt(2 * Integer.BYTES, 3);
         frames.end();
         Path file = Files.write(folder.resolve("later"), later.array());
 
         assertThatThrownBy(() -> BlockFile.header(file, encoded.info().hash()))
                 .isInstanceOf(SetupException.class)
-                .hasMessageContaining("format 2");
+                .hasMessageContaining("format 3");
     }
 
     @Test
@@ -181,11 +267,8 @@ class BlockFileTest {
 
     private static void readEverything(BlockFile file) throws IOException {
         file.decode();
-        for (Table table : List.of(file.loadIndex().history(), file.loadIndex().transactions())) {
-            for (Table.Cursor entry = table.cursor(); entry.next(); ) {
-                assertThat(entry.name().hasRemaining()).isTrue();
-            }
-        }
+        BlockIndex index = file.loadIndex();
+        index.visitHistory(Key.of(new Address(0, 0, 0)), BlockIndex.END, _ -> true);
     }
 
     private static Block roundTrip(Block block, Path file) throws IOException {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -15,6 +16,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 
 /**
  * Seeded blocks over small pools of names, so that hashes repeat between blocks, accounts pay themselves and one account
@@ -25,6 +27,7 @@ public final class RandomBlocks {
     public final List<Hash> transactionHashes;
     private final Random random;
     private long blocksMade;
+    private boolean transfers;
 
     public RandomBlocks(long seed, int addressCount, int hashCount) {
         random = new Random(seed);
@@ -32,6 +35,12 @@ public final class RandomBlocks {
                 .mapToObj(i -> i % 2 == 0 ? new Address(0, 0, i) : Address.of(bytes(Address.BYTES)))
                 .toList();
         transactionHashes = IntStream.range(0, hashCount).mapToObj(this::hash).toList();
+    }
+
+    /** From now on, a third of the transactions have transfers. */
+    public RandomBlocks withTransfers() {
+        transfers = true;
+        return this;
     }
 
     public Block child(Block parent, int transactions) {
@@ -63,7 +72,16 @@ public final class RandomBlocks {
                 nonce(),
                 random.nextBoolean(),
                 Bytes.wrap(bytes(random.nextInt(20) == 0 ? random.nextInt(3000) : random.nextInt(3))),
-                ethereum());
+                ethereum(),
+                transfers && random.nextInt(3) == 0
+                        ? Stream.generate(this::transfer)
+                                .limit(1 + random.nextInt(4))
+                                .toList()
+                        : List.of());
+    }
+
+    private Transfer transfer() {
+        return new Transfer(random.nextBoolean() ? null : address(), address(), address(), amount());
     }
 
     private Hash hash(long number) {

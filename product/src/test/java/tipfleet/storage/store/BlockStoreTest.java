@@ -260,7 +260,8 @@ class BlockStoreTest {
     void anIndexIsFreedOnlyOnceItsLastReaderIsDone() throws IOException {
         BlockInfo block = Stores.add(store, first);
         store.close();
-        Key account = Key.of(first.accounts().getFirst().address());
+        var address = first.accounts().getFirst().address();
+        Key account = Key.of(address);
         try (BlockFiles files = new BlockFiles(StoreFolder.in(data), Stores.TINY, () -> {})) {
             Shelf shelf = new Shelf(files);
             IndexedBlock indexed = shelf.holdings().unsettled().get(block.hash());
@@ -268,11 +269,12 @@ class BlockStoreTest {
 
             shelf.close();
             files.index(block).close();
-            assertThat(indexed.index().accounts().get(account)).isNotNull();
+            assertThat(indexed.index().account(account, address)).isNotNull();
 
             indexed.close();
             files.index(block).close();
-            assertThatThrownBy(() -> indexed.index().accounts().get(account)).isInstanceOf(IllegalStateException.class);
+            assertThatThrownBy(() -> indexed.index().account(account, address))
+                    .isInstanceOf(IllegalStateException.class);
         }
     }
 

@@ -1,0 +1,110 @@
+package tipfleet.storage.blockfile;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+
+/**
+ * Writes the bytes that release 0.4.0 wrote. A registered digest names one file for ever, so a block of that time can be
+ * recognised, and its lost file restored, only in this format. That release ignored {@code transfers}, and so does this.
+ */
+final class Format1Encoder extends Encoder {
+    private static final int LONGEST_RUN = 32;
+
+    Format1Encoder(Block block) {
+        super(withoutTransfers(block), sizeBound(block));
+    }
+
+    @Override
+    int writeTransaction(int index) {
+        Fields.putVarint(frames.begin(), index);
+        Fields.putTransaction(out, transactions.get(index), Amounts::putAsDigits);
+        return frames.end();
+    }
+
+    @Override
+    Layout writeIndexes(int ethereum) {
+        int[] accounts =
+                KeyOrder.of(block.accounts().stream().map(Account::address).toList(), Address::w0);
+        frames.begin();
+        IntStream.of(accounts).forEach(out::putInt);
+        int accountOrder = frames.end();
+        return new Layout(
+                1,
+                block.header(),
+                ethereum,
+                accountOrder,
+                writeAccountTable(accounts),
+                writeHistoryTable(),
+                writeTransactionTable());
+    }
+
+    private int writeAccountTable(int[] accounts) {
+        TableWriter table = new TableWriter(frames, out, Address.BYTES, accounts.length);
+        for (int index : accounts) {
+            Account account = block.accounts().get(index);
+            account.address().write(table.entry(Key.fingerprint(account.address())));
+            out.put((byte) (1 + account.balance().digits().length() + Fields.varintSize(account.nonce())));
+            Amounts.putAsDigits(out, account.balance());
+            Fields.putVarint(out, account.nonce());
+        }
+        return table.finish();
+    }
+
+    private int writeHistoryTable() {
+        Mentions mentions = new Mentions(List.of(), transactions, positions);
+        TableWriter table = new TableWriter(frames, out, Format1Index.HISTORY_KEY_BYTES, mentions.groups());
+        for (int group = 0; group < mentions.groups(); group++) {
+            Address address = mentions.address(group);
+            for (int end = mentions.to(group); end > mentions.from(group); end -= LONGEST_RUN) {
+                int oldest = Math.max(mentions.from(group), end - LONGEST_RUN);
+                address.write(table.entry(Key.fingerprint(address)));
+                out.putInt(~mentions.positions()[oldest]).put((byte) ((end - oldest - 1) * Integer.BYTES));
+                for (int i = end - 1; i > oldest; i--) {
+                    out.putInt(mentions.positions()[i]);
+                }
+            }
+        }
+        return table.finish();
+    }
+
+    private int writeTransactionTable() {
+        List<Hash> hashes = transactions.stream().map(Transaction::hash).toList();
+        TableWriter table = new TableWriter(frames, out, Hash.BYTES, hashes.size());
+        for (int index : KeyOrder.of(hashes, Hash::w0)) {
+            hashes.get(index).write(table.entry(Key.fingerprint(hashes.get(index))));
+            out.put((byte) Integer.BYTES).putInt(positions[index]);
+        }
+        return table.finish();
+    }
+
+    private static Block withoutTransfers(Block block) {
+        List<Transaction> plain = block.transactions().stream()
+                .map(transaction -> transaction.withTransfers(List.of()))
+                .toList();
+        return new Block(
+                block.height(), block.hash(), block.parent(), block.time(), plain, block.accounts(), block.ethereum());
+    }
+
+    /**
+     * Besides its fields, a transaction takes at most 18 bytes of frame, index and position, 39 in the transaction table
+     * and 54 in the history table; an account takes 27 more than its state. Page frames and directories add under a
+     * sixteenth. {@link Fields} counts binary amounts, so their digits are added.
+     */
+    private static long sizeBound(Block block) {
+        long bytes = 0;
+        for (Transaction transaction : block.transactions()) {
+            bytes += Fields.size(transaction) + 18 + (39 + 54) * 17 / 16 + 1;
+            bytes += transaction.value().digits().length()
+                    + transaction.fee().digits().length();
+        }
+        for (Account account : block.accounts()) {
+            bytes += (Fields.stateSize(account) + account.balance().digits().length() + 27) * 17 / 16 + 1;
+        }
+        return bytes;
+    }
+}

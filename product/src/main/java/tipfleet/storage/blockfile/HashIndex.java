@@ -1,0 +1,103 @@
+package tipfleet.storage.blockfile;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Transaction;
+
+/**
+ * Finds a block's transactions by hash, from memory. It holds no hashes, since the transactions do: a hash picks a
+ * bucket, and a 16-bit tag picks the positions in it that are worth reading. So a hit costs one read of the file, and a
+ * miss almost never costs any.
+ *
+ * <pre>
+ * bucket count | each bucket's first entry, and the end of the last | entries: tag (2), position (4) | filter
+ * </pre>
+ */
+final class HashIndex {
+    /** Entry, share of a bucket, and share of the filter. */
+    static final int MOST_BYTES_PER_TRANSACTION = 9;
+
+    private static final int MEAN_BUCKET = 8;
+    private static final int ENTRY_BYTES = Short.BYTES + Integer.BYTES;
+
+    private final Frames frames;
+    private final ByteBuffer bytes;
+    private final int buckets;
+
+    /** A look-up asks every recent block, and all but one say no. This says so with one cache miss and no branches. */
+    private final Filter filter;
+
+    HashIndex(Frames frames, ByteBuffer bytes) {
+        this.frames = frames;
+        this.bytes = bytes;
+        buckets = bytes.getInt(0);
+        filter = new Filter(bytes.position(entryAt(buckets, firstEntry(buckets))));
+    }
+
+    /** Writes it as one frame, and returns that frame's position. */
+    static int write(FrameWriter frames, List<Transaction> transactions, int[] positions) {
+        int count = transactions.size();
+        int buckets = count / MEAN_BUCKET + 1;
+        Filter filter = Filter.forKeys(count);
+        long[] salted = new long[count];
+        int[] next = new int[buckets + 1];
+        for (int i = 0; i < count; i++) {
+            long fingerprint = Key.fingerprint(transactions.get(i).hash());
+            filter.add(fingerprint);
+            salted[i] = salted(frames.salt(), fingerprint);
+            next[bucket(salted[i], buckets) + 1]++;
+        }
+        ByteBuffer out = frames.begin();
+        int start = out.position();
+        out.putInt(buckets).putInt(0);
+        for (int bucket = 1; bucket <= buckets; bucket++) {
+            next[bucket] += next[bucket - 1];
+            out.putInt(next[bucket]);
+        }
+        for (int i = 0; i < count; i++) {
+            int at = start + entryAt(buckets, next[bucket(salted[i], buckets)]++);
+            out.putShort(at, (short) salted[i]).putInt(at + Short.BYTES, positions[i]);
+        }
+        filter.write(out.position(start + entryAt(buckets, count)));
+        return frames.end();
+    }
+
+    @Nullable
+    EncodedTransaction find(Key hash) throws IOException {
+        return filter.mayContain(hash.fingerprint()) ? search(hash) : null;
+    }
+
+    private @Nullable EncodedTransaction search(Key hash) throws IOException {
+        long salted = salted(frames.salt(), hash.fingerprint());
+        int bucket = bucket(salted, buckets);
+        int end = entryAt(buckets, firstEntry(bucket + 1));
+        for (int at = entryAt(buckets, firstEntry(bucket)); at < end; at += ENTRY_BYTES) {
+            if (bytes.getShort(at) == (short) salted) {
+                EncodedTransaction candidate = EncodedTransaction.read(frames, bytes.getInt(at + Short.BYTES));
+                if (hash.is(candidate.hash())) {
+                    return candidate;
+                }
+            }
+        }
+        return null;
+    }
+
+    private int firstEntry(int bucket) {
+        return bytes.getInt((1 + bucket) * Integer.BYTES);
+    }
+
+    private static int entryAt(int buckets, int entry) {
+        return (2 + buckets) * Integer.BYTES + entry * ENTRY_BYTES;
+    }
+
+    /** Whoever writes a transaction cannot know its block's hash, and so cannot aim many at one bucket. */
+    private static long salted(long salt, long fingerprint) {
+        return Mix.fold(salt, fingerprint);
+    }
+
+    private static int bucket(long salted, int buckets) {
+        return (int) (((salted >>> 32) * buckets) >>> 32);
+    }
+}
