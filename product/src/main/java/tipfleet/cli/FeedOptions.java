@@ -9,7 +9,7 @@ import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.os.SetupException;
 
-/** How a publisher finds the feed: in a local fleet's folder, or at a URL. */
+/** How a publisher finds the feeds: in a local fleet's folder, or at URLs. */
 public final class FeedOptions {
     @Mixin
     private FleetAccess access;
@@ -17,25 +17,32 @@ public final class FeedOptions {
     @Option(
             names = "--feed",
             paramLabel = "URL",
-            description = "The feed of a fleet on other hosts, in place of --dir.")
-    private @Nullable URI feed;
+            split = ",",
+            description = "The feeds of a fleet on other hosts, in place of --dir. Any that works is used.")
+    private @Nullable List<URI> feeds;
+
+    public List<URI> urls() {
+        if (feeds == null) {
+            return access.localUrls(Role.FEED);
+        }
+        for (URI feed : feeds) {
+            if (feed.getHost() == null || !List.of("http", "https").contains(String.valueOf(feed.getScheme()))) {
+                throw new SetupException("--feed takes URLs such as https://feed.example:7100");
+            }
+        }
+        return feeds;
+    }
 
     public URI url() {
-        if (feed == null) {
-            return access.localUrls(Role.FEED).getFirst();
-        }
-        if (feed.getHost() == null || !List.of("http", "https").contains(String.valueOf(feed.getScheme()))) {
-            throw new SetupException("--feed takes a URL such as https://feed.example:7100");
-        }
-        return feed;
+        return urls().getFirst();
     }
 
     public Credentials credentials() {
-        return feed != null || access.hasCredentials() ? access.credentialsFor("--feed") : access.localCredentials();
+        return feeds != null || access.hasCredentials() ? access.credentialsFor("--feed") : access.localCredentials();
     }
 
     /** The replicas' URLs, which are known only for a local fleet. */
     public List<URI> localReplicas() {
-        return feed != null ? List.of() : access.localUrls(Role.REPLICA);
+        return feeds != null ? List.of() : access.localUrls(Role.REPLICA);
     }
 }

@@ -1,12 +1,14 @@
 package tipfleet.cli;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -15,13 +17,26 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.blockjson.BlockJson;
 import tipfleet.storage.blockjson.MalformedBlockException;
 
 @Command(name = "publish", description = "Post blocks, written as JSON, to the feed.")
 final class PublishCommand implements Callable<Integer> {
+    /** A pipe may never end, so a branch also ends when no block has come for this long. */
+    private static final Duration BRANCH_ENDING_PAUSE = Duration.ofSeconds(3);
+
+    private sealed interface Input {
+        record Next(Block block) implements Input {}
+
+        record End() implements Input {}
+
+        record Broken(Exception cause) implements Input {}
+    }
+
     @Spec
     private CommandSpec spec;
 
@@ -36,37 +51,76 @@ final class PublishCommand implements Callable<Integer> {
             description = "Return only when the last block is the tip; fail if a fork abandons it first.")
     private boolean awaitTip;
 
+    @Option(names = "--stage", description = "Store and spread the blocks, but leave the head where it is.")
+    private boolean stageOnly;
+
     @Option(
             names = "--patience",
             defaultValue = "30s",
             description = "How long to retry while the feed is away or busy.")
     private Duration patience;
 
-    private int published;
-    private byte[] lastJson = new byte[0];
-
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (awaitTip && stageOnly) {
+            throw new SetupException("--wait cannot go with --stage, since a staged block does not become the tip");
+        }
         try (ApiClient api = new ApiClient(feed.credentials());
                 InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
-            FeedClient client = new FeedClient(api, feed.url(), patience);
-            BlockJson.readEach(in, block -> publish(client, block));
-            if (published == 0) {
-                throw new IOException("the input has no block");
-            }
-            return awaitTip && print(client.publishJson(lastJson, true)) != Receipt.Status.TIP ? 1 : 0;
-        } catch (MalformedBlockException e) {
-            throw new IOException("block " + (published + 1) + " of the input is malformed: " + e.getMessage(), e);
+            StreamPublisher publisher =
+                    new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print);
+            publishAll(in, publisher);
+            return awaitTip && print(publisher.awaitTip()) != Receipt.Status.TIP ? 1 : 0;
         }
     }
 
-    /** Posts JSON, since the binary form has a lower size limit. */
-    private void publish(FeedClient client, Block block) throws IOException, InterruptedException {
-        ByteArrayOutputStream json = new ByteArrayOutputStream();
-        BlockJson.write(block, json);
-        lastJson = json.toByteArray();
-        print(client.publishJson(lastJson, false));
-        published++;
+    private void publishAll(InputStream in, StreamPublisher publisher) throws IOException, InterruptedException {
+        BlockingQueue<Input> inputs = new SynchronousQueue<>();
+        Thread reader = Thread.ofPlatform().name("reader").daemon().start(() -> read(in, inputs));
+        long pauseNanos = Files.isRegularFile(file) ? Long.MAX_VALUE : BRANCH_ENDING_PAUSE.toNanos();
+        try {
+            for (int blocks = 0; ; ) {
+                switch (inputs.poll(pauseNanos, TimeUnit.NANOSECONDS)) {
+                    case null -> publisher.finishBranch();
+                    case Input.Next(Block block) -> {
+                        publisher.publish(block);
+                        blocks++;
+                    }
+                    case Input.Broken(Exception cause) ->
+                        throw new IOException(
+                                "block %d of the input %s: %s"
+                                        .formatted(
+                                                blocks + 1,
+                                                cause instanceof MalformedBlockException
+                                                        ? "is malformed"
+                                                        : "cannot be read",
+                                                cause.getMessage()),
+                                cause);
+                    case Input.End _ -> {
+                        if (blocks == 0) {
+                            throw new IOException("the input has no block");
+                        }
+                        publisher.finishBranch();
+                        return;
+                    }
+                }
+            }
+        } finally {
+            reader.interrupt();
+        }
+    }
+
+    private static void read(InputStream in, BlockingQueue<Input> inputs) {
+        try {
+            try {
+                BlockJson.readEach(in, block -> inputs.put(new Input.Next(block)));
+                inputs.put(new Input.End());
+            } catch (IOException | RuntimeException e) {
+                inputs.put(new Input.Broken(e));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private Receipt.Status print(Receipt receipt) {

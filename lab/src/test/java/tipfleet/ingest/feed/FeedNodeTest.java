@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
@@ -28,8 +30,12 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
+import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
@@ -81,6 +87,104 @@ class FeedNodeTest {
         assertThat(client.publishJson(json(withEthereum(second, "{\"a\":2,\"b\":1}")), false))
                 .isEqualTo(new Receipt(101, second.hash(), Receipt.Status.ACCEPTED));
         assertThat(client.ledger().head()).isEqualTo(rival.header());
+    }
+
+    @Test
+    void aBranchBecomesTheHeadOnlyWhenWholeAndOnlyAfterTheNamedHead() throws Exception {
+        Block old = blocks.child(first, 1);
+        client.publish(old);
+        List<Block> branch = line(first, 3);
+        Placement marked = Placement.HEAD.with(new Finality(101L, 100L, 500));
+
+        assertRefused(() -> client.publishBranch(branch, marked.onlyAfter(first.hash())), 409, "head_moved");
+        assertThat(client.ledger().head()).isEqualTo(old.header());
+        assertThat(client.ledger().staged())
+                .containsExactly(branch.get(0).header(), branch.get(1).header());
+        assertThat(client.restore(branch.getFirst()).status()).isEqualTo(Receipt.Status.STAGED);
+
+        client.publishBranch(branch, marked.onlyAfter(old.hash()));
+        assertThat(coordinator.chain().successors())
+                .extracting(Registered::hash)
+                .containsExactly(first.hash(), branch.getLast().hash());
+        assertThat(coordinator.chain().head().finality()).isEqualTo(marked.finality());
+    }
+
+    @Test
+    void aBranchThatIsTooLongToStageBecomesTheHeadOnTheWay() throws Exception {
+        coordinator.maxAhead = 100;
+        List<Block> branch = line(first, 40);
+
+        client.publishBranch(branch, Placement.HEAD.onlyAfter(first.hash()));
+
+        assertThat(coordinator.chain().successors())
+                .extracting(Registered::height)
+                .containsExactly(100L, 133L, 140L);
+    }
+
+    @Test
+    void malformedParametersAreNamed() throws Exception {
+        byte[] child = json(blocks.child(first, 1));
+        Map.of(
+                        "head=no",
+                        "head:",
+                        "after=0x12",
+                        "after:",
+                        "safe=-1",
+                        "safe:",
+                        "finalized=102",
+                        "finalized:",
+                        "safe=5&finalized=6",
+                        "finalized:")
+                .forEach((query, text) -> assertThatThrownBy(() -> api.send(
+                                HttpRequest.newBuilder(url.resolve("/v1/blocks?" + query))
+                                        .POST(HttpRequest.BodyPublishers.ofByteArray(child)),
+                                Map.class,
+                                EVENTUALLY))
+                        .hasMessageContaining(text)
+                        .isInstanceOfSatisfying(
+                                ApiException.class, e -> assertThat(e.status()).isEqualTo(400)));
+    }
+
+    @Test
+    void aTipThatWasAbandonedIsNotReportedAsTheTip() throws Exception {
+        Block old = serve(2).getLast();
+        Block rival = blocks.child(first, 1);
+        client.publish(rival);
+        coordinator.moveTip(rival.hash());
+
+        assertThat(client.publishAndAwaitTip(old).status()).isEqualTo(Receipt.Status.ABANDONED);
+    }
+
+    @Test
+    void aStreamPostsChildrenOfTheHeadAtOnceAndRivalsAsWholeBranches() throws Exception {
+        List<Receipt.Status> printed = new ArrayList<>();
+        StreamPublisher stream = new StreamPublisher(client, false, receipt -> printed.add(receipt.status()));
+        List<Block> rival = line(first, 3);
+        stream.publish(blocks.child(first, 1));
+        assertThat(printed).containsExactly(Receipt.Status.ACCEPTED);
+
+        for (Block block : rival) {
+            stream.publish(block);
+        }
+        stream.finishBranch();
+
+        assertThat(printed)
+                .containsExactly(
+                        Receipt.Status.ACCEPTED, Receipt.Status.STAGED, Receipt.Status.STAGED, Receipt.Status.ACCEPTED);
+        assertThat(client.ledger().head()).isEqualTo(rival.getLast().header());
+    }
+
+    @Test
+    void aPublisherPassesOverFeedsThatAreDeadOrSilent() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            URI dead = api.uri(network.advertised(FreePorts.findRange(1)), "");
+            List<URI> feeds = List.of(dead, api.uri(network.advertised(silent.getLocalPort()), ""), url);
+            Block second = blocks.child(first, 1);
+
+            assertThat(inBackground(() -> new FeedClient(api, feeds, Duration.ZERO).publish(second)))
+                    .succeedsWithin(Duration.ofSeconds(5));
+            assertThat(client.ledger().head()).isEqualTo(second.header());
+        }
     }
 
     @Test
@@ -294,6 +398,12 @@ class FeedNodeTest {
             coordinator.moveTip(served.getLast().hash());
         }
         return served;
+    }
+
+    private List<Block> line(Block parent, int count) {
+        return Stream.iterate(blocks.child(parent, 1), block -> blocks.child(block, 1))
+                .limit(count)
+                .toList();
     }
 
     private List<Path> files() throws IOException {

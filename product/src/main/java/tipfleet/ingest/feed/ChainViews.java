@@ -10,6 +10,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 
@@ -17,13 +18,17 @@ import tipfleet.protocol.ledger.Hash;
 final class ChainViews {
     private ChainViews() {}
 
-    /** What became of a block that was registered, or null while neither it nor a newer one has been the tip. */
+    /** What became of a block that was registered, or null while the tip may still come to it. */
     static Receipt.@Nullable Status fate(Hash block, Chain chain) {
         Registered entry = chain.find(block);
         if (entry == null) {
-            return chain.known(block) == null ? Receipt.Status.ABANDONED : Receipt.Status.TIP;
+            boolean isFinal = chain.recentSettled().stream()
+                    .anyMatch(settled ->
+                            !settled.abandoned() && settled.block().hash().equals(block));
+            Receipt.Status gone = chain.findStaged(block) == null ? Receipt.Status.ABANDONED : null;
+            return isFinal ? Receipt.Status.TIP : gone;
         }
-        if (entry.served()) {
+        if (chain.tipBranch().contains(entry)) {
             return Receipt.Status.TIP;
         }
         // A return to its branch has made it wanted again, even though the tip is newer.
@@ -60,7 +65,8 @@ final class ChainViews {
                 Stream.concat(newestFinal, chain.blocks().stream().map(Registered::block))
                         .map(BlockInfo::header)
                         .toList(),
-                backlog(chain).stream()
+                chain.staged().stream().map(entry -> entry.block().header()).toList(),
+                Stream.concat(backlog(chain).stream(), chain.staged().stream().map(Staged::block))
                         .filter(stored.negate())
                         .map(BlockInfo::hash)
                         .toList());

@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.runtime.net.ApiException;
@@ -33,19 +34,21 @@ final class Intake {
     }
 
     /** Returns {@code TIP} for a block that was settled before, or throws the {@link ApiException} to answer with. */
-    Receipt.Status accept(EncodedBlock encoded) throws InterruptedException {
+    Receipt.Status accept(EncodedBlock encoded, Placement placement) throws InterruptedException {
         BlockInfo block = encoded.info();
         if (isSettled(block, registrar.awaitChain())) {
             offerAgain(encoded);
             return Receipt.Status.TIP;
         }
-        Verdict verdict = storeAndRegister(encoded);
+        Verdict verdict = storeAndRegister(encoded, placement);
         if (!accepts(verdict)) {
             Chain chain = registrar.awaitChain();
             spool.sweep(chain);
             throw refusal(verdict, block, chain);
         }
-        return Receipt.Status.ACCEPTED;
+        return registrar.awaitChain().findStaged(block.hash()) == null
+                ? Receipt.Status.ACCEPTED
+                : Receipt.Status.STAGED;
     }
 
     /** Also refuses a hash that names other content, however old. */
@@ -62,6 +65,8 @@ final class Intake {
         // from the tree, as no settled block does, and must be registered again.
         Chain.Root root = chain.root();
         boolean hangsFromTree = chain.find(block.parent()) != null
+                || chain.findStaged(block.parent()) != null
+                || chain.findStaged(block.hash()) != null
                 || (root != null && root.hash().equals(block.parent()));
         return earlier.isPresent() && !hangsFromTree;
     }
@@ -76,7 +81,7 @@ final class Intake {
         }
     }
 
-    private Verdict storeAndRegister(EncodedBlock encoded) throws InterruptedException {
+    private Verdict storeAndRegister(EncodedBlock encoded, Placement placement) throws InterruptedException {
         BlockInfo block = encoded.info();
         boolean had = spool.has(block.digest());
         store(encoded);
@@ -86,7 +91,7 @@ final class Intake {
             if (!had) {
                 offer(encoded, () -> memory.remembered(block.hash()).isPresent());
             }
-            Verdict verdict = registrar.register(block);
+            Verdict verdict = registrar.register(block, placement);
             mayBeRegistered = accepts(verdict);
             return verdict;
         } finally {

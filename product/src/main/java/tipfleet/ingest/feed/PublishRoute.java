@@ -6,7 +6,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
@@ -42,19 +44,16 @@ final class PublishRoute implements ApiServer.Handler {
 
     @Override
     public void handle(ApiCall call) throws IOException, InterruptedException {
-        String wait = call.parameter("wait");
-        if (wait != null && !wait.equals("tip")) {
-            throw ApiException.badRequest("wait: the only value is tip");
-        }
-        Receipt receipt = counted(call);
-        call.respondJson(
-                202, wait != null && receipt.status() == Receipt.Status.ACCEPTED ? awaitTip(receipt) : receipt);
+        PostQuery query = PostQuery.of(call);
+        Receipt receipt = counted(call, query.placement());
+        boolean open = receipt.status() == Receipt.Status.ACCEPTED || receipt.status() == Receipt.Status.STAGED;
+        call.respondJson(202, query.awaitTip() && open ? awaitTip(receipt) : receipt);
     }
 
-    private Receipt counted(ApiCall call) throws IOException, InterruptedException {
+    private Receipt counted(ApiCall call, Placement placement) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         try {
-            Receipt receipt = accept(call);
+            Receipt receipt = accept(call, placement);
             acceptSeconds.observe((System.nanoTime() - startNanos) / 1e9);
             outcomes.labelValues("accepted").inc();
             return receipt;
@@ -64,12 +63,12 @@ final class PublishRoute implements ApiServer.Handler {
         }
     }
 
-    private Receipt accept(ApiCall call) throws IOException, InterruptedException {
+    private Receipt accept(ApiCall call, Placement placement) throws IOException, InterruptedException {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         try (InputStream body = budget.admit(call.body(), length == null ? 0 : Long.parseLong(length), form.weight)) {
             EncodedBlock encoded = EncodedBlock.of(form.read(body));
-            return new Receipt(encoded.info().height(), encoded.info().hash(), intake.accept(encoded));
+            return new Receipt(encoded.info().height(), encoded.info().hash(), intake.accept(encoded, placement));
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));
         }

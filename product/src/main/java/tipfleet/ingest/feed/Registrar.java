@@ -17,6 +17,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -33,13 +34,13 @@ final class Registrar {
     static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private static final class Registration {
-        final BlockInfo block;
+        final FromFeed.Register post;
 
         @Nullable
         Verdict verdict;
 
-        Registration(BlockInfo block) {
-            this.block = block;
+        Registration(FromFeed.Register post) {
+            this.post = post;
         }
     }
 
@@ -87,12 +88,12 @@ final class Registrar {
     }
 
     /** Returns the committed verdict. If this throws, the block may or may not be registered. */
-    Verdict register(BlockInfo block) throws InterruptedException {
-        Registration registration = new Registration(block);
+    Verdict register(BlockInfo block, Placement placement) throws InterruptedException {
+        Registration registration = new Registration(new FromFeed.Register(block, placement));
         locked(() -> {
             pending.add(registration);
             if (leader != null) {
-                leader.send(new FromFeed.Register(block));
+                leader.send(registration.post);
             }
         });
         try {
@@ -152,8 +153,8 @@ final class Registrar {
             }
             case ToFeed.Judged judged ->
                 pending.stream()
-                        .filter(registration ->
-                                registration.verdict == null && registration.block.equals(judged.block()))
+                        .filter(registration -> registration.verdict == null
+                                && registration.post.equals(new FromFeed.Register(judged.block(), judged.placement())))
                         .forEach(registration -> registration.verdict = judged.verdict());
             case ToFeed.AskPeers peers -> replicas = peers.sources().serving();
         }
@@ -207,7 +208,7 @@ final class Registrar {
         if (link != null) {
             MemoryFile.Memory seen = memory.get();
             link.send(new FromFeed.Subscribe(self, seen.replicas(), seen.version(), memory.isCopy(seen)));
-            pending.forEach(registration -> link.send(new FromFeed.Register(registration.block)));
+            pending.forEach(registration -> link.send(registration.post));
         }
     }
 

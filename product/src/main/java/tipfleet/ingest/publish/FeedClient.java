@@ -4,15 +4,16 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.util.List;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiClient;
-import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.blockfile.BinaryBlock;
 
 /**
- * Publishes blocks to a feed. Safe for any thread.
+ * Publishes blocks to a fleet, through any of its feeds. Safe for any thread.
  *
- * <p>Posting a block twice is harmless, so every call is retried while the feed is away or busy. A call throws {@link
+ * <p>Posting a block twice is harmless, so every call is retried while the feeds are away or busy. A call throws {@link
  * RefusedException} if no retry can help, and another {@link IOException} when its patience has run out.
  */
 public final class FeedClient {
@@ -27,69 +28,108 @@ public final class FeedClient {
     private static final long FIRST_PAUSE_MILLIS = 50;
     private static final long LONGEST_PAUSE_MILLIS = 1000;
 
+    /**
+     * After this much silence another feed is asked too. With the time for its bytes, a full-size block is posted again
+     * after 1.1 s, which takes 0.5 s, and spreads in 0.7 s: under the 3 s that losing a feed may cost.
+     */
+    private static final Duration SILENCE = Duration.ofMillis(500);
+
+    private static final long USUAL_BYTES_PER_MILLISECOND = 40_000;
+
     private final ApiClient api;
-    private final URI feed;
+    private final Failover feeds;
     private final Duration patience;
 
     public FeedClient(ApiClient api, URI feed) {
         this(api, feed, DEFAULT_PATIENCE);
     }
 
-    /** @param patience no new attempt begins later than this after the first; zero means one attempt */
     public FeedClient(ApiClient api, URI feed, Duration patience) {
+        this(api, List.of(feed), patience);
+    }
+
+    /** @param patience no new round of attempts begins later than this after the first; zero means one round */
+    public FeedClient(ApiClient api, List<URI> feeds, Duration patience) {
         this.api = api;
-        this.feed = feed;
+        this.feeds = new Failover(feeds);
         this.patience = patience;
     }
 
-    /** Returns once the feed has stored and registered the block. */
+    /** Returns once a feed has stored the block, and it is the head or was known before. */
     public Receipt publish(Block block) throws IOException, InterruptedException {
-        return post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, false);
+        return publish(block, Placement.HEAD);
+    }
+
+    public Receipt publish(Block block, Placement placement) throws IOException, InterruptedException {
+        return post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, new PostQuery(placement, false));
+    }
+
+    /**
+     * Posts a line of blocks, parents first, so that the tip goes straight to the last. Returns the last one's receipt.
+     *
+     * @param last how to place the last block. Its {@code after} is the head that the whole branch replaces
+     */
+    public Receipt publishBranch(List<Block> branch, Placement last) throws IOException, InterruptedException {
+        BranchPoster poster = new BranchPoster(last);
+        for (Block block : branch.subList(0, branch.size() - 1)) {
+            poster.add(placement -> publish(block, placement));
+        }
+        return poster.finish(placement -> publish(branch.getLast(), placement));
+    }
+
+    /** Posts a block whose bytes the fleet has lost. It never moves the head. */
+    public Receipt restore(Block block) throws IOException, InterruptedException {
+        return publish(block, Placement.STAGED);
     }
 
     /** Returns once the block or a newer one is the tip. */
     public Receipt publishAndAwaitTip(Block block) throws IOException, InterruptedException {
-        return post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, true);
+        return post(BinaryBlock.toBytes(block), BinaryBlock.MEDIA_TYPE, new PostQuery(Placement.HEAD, true));
     }
 
     /** Posts a block's JSON text as it is. */
     public Receipt publishJson(byte[] json, boolean awaitTip) throws IOException, InterruptedException {
-        return post(json, "application/json", awaitTip);
+        return publishJson(json, new PostQuery(Placement.HEAD, awaitTip));
+    }
+
+    public Receipt publishJson(byte[] json, PostQuery query) throws IOException, InterruptedException {
+        return post(json, "application/json", query);
     }
 
     public LedgerView ledger() throws IOException, InterruptedException {
-        return call(HttpRequest.newBuilder(feed.resolve("/v1/ledger")), LedgerView.class, READ_TIMEOUT);
+        return retrying(
+                feed -> api.send(HttpRequest.newBuilder(feed.resolve("/v1/ledger")), LedgerView.class, READ_TIMEOUT),
+                SILENCE);
     }
 
-    private Receipt post(byte[] body, String mediaType, boolean awaitTip) throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        feed.resolve(awaitTip ? "/v1/blocks?wait=tip" : "/v1/blocks"))
-                .header("Content-Type", mediaType)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-        Duration timeout = POST_TIMEOUT.plusSeconds(body.length / SLOWEST_BYTES_PER_SECOND);
-        return call(request, Receipt.class, awaitTip ? timeout.plus(TIP_WAIT) : timeout);
+    private Receipt post(byte[] body, String mediaType, PostQuery query) throws IOException, InterruptedException {
+        Duration timeout = POST_TIMEOUT
+                .plusSeconds(body.length / SLOWEST_BYTES_PER_SECOND)
+                .plus(query.awaitTip() ? TIP_WAIT : Duration.ZERO);
+        return retrying(
+                feed -> api.send(
+                        HttpRequest.newBuilder(feed.resolve(query.path()))
+                                .header("Content-Type", mediaType)
+                                .POST(HttpRequest.BodyPublishers.ofByteArray(body)),
+                        Receipt.class,
+                        timeout),
+                SILENCE.plusMillis(body.length / USUAL_BYTES_PER_MILLISECOND));
     }
 
-    private <T> T call(HttpRequest.Builder request, Class<T> type, Duration timeout)
-            throws IOException, InterruptedException {
+    private <T> T retrying(Failover.Call<T> call, Duration silence) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS)) {
-            IOException failure;
             try {
-                return api.send(request, type, timeout);
-            } catch (ApiException e) {
-                if (!e.retryable()) {
-                    throw new RefusedException(e);
-                }
-                failure = new IOException("the feed cannot do this now (" + e.code() + "): " + e.getMessage(), e);
+                return feeds.call(call, silence);
+            } catch (RefusedException e) {
+                throw e;
             } catch (IOException e) {
-                failure = e;
-            }
-            if (Duration.ofNanos(System.nanoTime() - startNanos)
-                            .plusMillis(pauseMillis)
-                            .compareTo(patience)
-                    > 0) {
-                throw failure;
+                if (Duration.ofNanos(System.nanoTime() - startNanos)
+                                .plusMillis(pauseMillis)
+                                .compareTo(patience)
+                        > 0) {
+                    throw e;
+                }
             }
             Thread.sleep(pauseMillis);
         }

@@ -9,12 +9,14 @@ import tipfleet.protocol.ledger.Hash;
  * The body of {@code GET /v1/ledger}: what a publisher needs to carry on where the fleet is.
  *
  * @param finalHeight no fork replaces a block at or below it
- * @param blocks the newest final block, if there is one, and then every block that is not settled, oldest first
- * @param missing the blocks between the tip and the head whose bytes the feed has lost, oldest first
+ * @param blocks the newest final block, if there is one, and then every spent block that is not settled, parents first
+ * @param staged the blocks that have not been the head and have no descendant that has, parents first
+ * @param missing the blocks that the tip still needs, or that are staged, whose bytes no live feed has; parents first
  */
 public record LedgerView(
         @Nullable BlockHeader head,
         @Nullable BlockHeader tip,
         long finalHeight,
         List<BlockHeader> blocks,
+        List<BlockHeader> staged,
         List<Hash> missing) {}

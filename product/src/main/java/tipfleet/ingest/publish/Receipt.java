@@ -8,9 +8,11 @@ public record Receipt(long height, Hash hash, Status status) {
     public enum Status {
         /** Registered, with one durable copy. The publisher must still keep it. */
         ACCEPTED,
-        /** It is, or has been, the tip or an ancestor of the tip. The fleet keeps it for ever. */
+        /** Stored and spreading, but it will not be served until it or a descendant becomes the head. */
+        STAGED,
+        /** It is the tip or an ancestor of the tip, so queries are answered from its chain. */
         TIP,
-        /** A newer block on another branch became the tip first. */
+        /** The tip has gone on along another branch. */
         ABANDONED;
 
         @Override

@@ -5,9 +5,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ledger's own marks as of one block: the heights that it calls safe and finalized. They are no part of the block's
  * content, and have nothing to do with the fleet's final height. A mark is null until a publisher has given it.
+ *
+ * @param stateFrom the first height at which every account is known, for a ledger whose starting state is spread over
+ *     its first blocks; 0 if none was given. Unlike the others, it may be above the block
  */
-public record Finality(@Nullable Long safe, @Nullable Long finalized) {
+public record Finality(@Nullable Long safe, @Nullable Long finalized, long stateFrom) {
     public static final Finality NONE = new Finality(null, null);
+
+    public Finality(@Nullable Long safe, @Nullable Long finalized) {
+        this(safe, finalized, 0);
+    }
 
     /** A stored chain that predates the marks has none. */
     static Finality orNone(@Nullable Finality stored) {
@@ -16,7 +23,10 @@ public record Finality(@Nullable Long safe, @Nullable Long finalized) {
 
     /** These marks, with the parent's in place of each that is missing. */
     Finality inheriting(Finality parent) {
-        return new Finality(safe == null ? parent.safe : safe, finalized == null ? parent.finalized : finalized);
+        return new Finality(
+                safe == null ? parent.safe : safe,
+                finalized == null ? parent.finalized : finalized,
+                stateFrom == 0 ? parent.stateFrom : stateFrom);
     }
 
     /** Whether no mark is above a block of this height, and the finalized one is not above the safe one. */

@@ -37,6 +37,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
 
     final Seats seats;
     volatile boolean replicaKnowsHistory = true;
+    volatile int maxAhead = MAX_AHEAD;
     volatile boolean losesAnswers;
     volatile boolean hasQuorum = true;
 
@@ -112,7 +113,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
             }
             case FromFeed.Register _ when !hasQuorum -> {}
             case FromFeed.Register(BlockInfo block, Placement placement) -> {
-                Verdict verdict = new PostRules(MAX_AHEAD, Long.MAX_VALUE).judge(chain, block, placement);
+                Verdict verdict = new PostRules(maxAhead, Long.MAX_VALUE).judge(chain, block, placement);
                 if (verdict == Verdict.REGISTERED) {
                     apply(
                             placement.staged()

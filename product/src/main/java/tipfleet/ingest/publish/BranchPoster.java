@@ -1,0 +1,47 @@
+package tipfleet.ingest.publish;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * Posts one branch a piece at a time, parents first, so that the tip crosses it in one step. Belongs to one thread.
+ *
+ * <p>A branch that is too long to stage becomes the head on the way, as seldom as the fleet allows.
+ */
+public final class BranchPoster {
+    /** Posts the next piece of the branch. */
+    public interface Piece {
+        Receipt post(Placement placement) throws IOException, InterruptedException;
+    }
+
+    private final Placement last;
+    private @Nullable Hash after;
+
+    /** @param last how to place the last block. Its {@code after} is the head that the whole branch replaces */
+    public BranchPoster(Placement last) {
+        this.last = last;
+        after = last.after();
+    }
+
+    /** Stages a piece that is not the last. The ledger's safe and finalized marks come only with the last. */
+    public Receipt add(Piece piece) throws IOException, InterruptedException {
+        Finality marks = new Finality(null, null, last.finality().stateFrom());
+        try {
+            return piece.post(Placement.STAGED.with(marks));
+        } catch (RefusedException e) {
+            if (last.staged() || !e.code().equals("too_many_staged")) {
+                throw e;
+            }
+        }
+        Receipt head = piece.post(new Placement(false, after, marks));
+        after = after == null ? null : head.hash();
+        return head;
+    }
+
+    public Receipt finish(Piece piece) throws IOException, InterruptedException {
+        return piece.post(last.onlyAfter(after));
+    }
+}

@@ -1,0 +1,61 @@
+package tipfleet.ingest.publish;
+
+import java.util.StringJoiner;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.ApiCall;
+import tipfleet.runtime.net.ApiException;
+
+/** The parameters of {@code POST /v1/blocks}, as the client writes them and the feed reads them. */
+public record PostQuery(Placement placement, boolean awaitTip) {
+    /** Throws the {@link ApiException} to answer with if a parameter is malformed. */
+    public static PostQuery of(ApiCall call) {
+        String wait = call.parameter("wait");
+        if (wait != null && !wait.equals("tip")) {
+            throw ApiException.badRequest("wait: the only value is tip");
+        }
+        String head = call.parameter("head");
+        if (head != null && !head.equals("true") && !head.equals("false")) {
+            throw ApiException.badRequest("head: expected true or false");
+        }
+        Long stateFrom = optional(call, "stateFrom", PostQuery::height);
+        Finality marks = new Finality(
+                optional(call, "safe", PostQuery::height),
+                optional(call, "finalized", PostQuery::height),
+                stateFrom == null ? 0 : stateFrom);
+        return new PostQuery(
+                new Placement("false".equals(head), optional(call, "after", Hash::parse), marks), wait != null);
+    }
+
+    String path() {
+        StringJoiner path = new StringJoiner("&", "/v1/blocks?", "").setEmptyValue("/v1/blocks");
+        Finality marks = placement.finality();
+        add(path, "head", placement.staged() ? "false" : null);
+        add(path, "after", placement.after());
+        add(path, "safe", marks.safe());
+        add(path, "finalized", marks.finalized());
+        add(path, "stateFrom", marks.stateFrom() == 0 ? null : marks.stateFrom());
+        add(path, "wait", awaitTip ? "tip" : null);
+        return path.toString();
+    }
+
+    private static void add(StringJoiner path, String name, @Nullable Object value) {
+        if (value != null) {
+            path.add(name + "=" + value);
+        }
+    }
+
+    private static <T> @Nullable T optional(ApiCall call, String name, Function<String, T> parse) {
+        return call.parameter(name) == null ? null : call.parameter(name, parse);
+    }
+
+    private static long height(String text) {
+        if (!text.matches("[0-9]{1,19}")) {
+            throw new IllegalArgumentException("expected a height, as a whole number from 0");
+        }
+        return Long.parseLong(text);
+    }
+}
