@@ -1,6 +1,5 @@
 package tipfleet.cli;
 
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,6 +11,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Archive;
 
 @Command(name = "coordinator", description = "Run one of the nodes that agree on the tip.")
 final class CoordinatorCommand implements Callable<Integer> {
@@ -62,12 +62,19 @@ final class CoordinatorCommand implements Callable<Integer> {
         CoordinatorSettings settings =
                 new CoordinatorSettings(node.id(), node.data(), node.port(), coordinators.seats(), policy());
         Network network = node.network();
+        Archive archive = node.archive();
         if (create) {
-            node.archive().mark(FleetId.parse(network.credentials().cluster()), Duration.ofSeconds(30));
-            CoordinatorNode.format(settings.data(), network.credentials().cluster(), settings.id(), settings.seats());
-            System.out.println("Created " + settings.data() + ". Now start this node without --create.");
+            FleetId fleet = FleetFounding.create(archive);
+            CoordinatorNode.format(
+                    settings.data(), network.credentials().cluster(), fleet, settings.id(), settings.seats());
+            System.out.println(
+                    "Created " + settings.data() + " for fleet " + fleet + ". Now start this node without --create.");
         } else {
-            Lifecycle.run(() -> CoordinatorNode.start(settings, network));
+            Lifecycle.run(() -> {
+                CoordinatorNode started = CoordinatorNode.start(settings, network);
+                FleetFounding.learnInBackground(network.fleet(), archive);
+                return started;
+            });
         }
         return 0;
     }

@@ -8,7 +8,6 @@ import picocli.CommandLine.Option;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
-import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 
@@ -73,8 +72,7 @@ public final class NodeOptions {
     /** The one archive of this process. */
     public Archive archive() {
         if (archive == null) {
-            FleetId fleet = FleetId.parse(network().credentials().cluster());
-            archive = new Archive(archiveOptions.required().open(), () -> fleet);
+            archive = new Archive(archiveOptions.required().open(), network().fleet()::id);
         }
         return archive;
     }

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import tipfleet.cli.FleetFounding;
 import tipfleet.coordinator.node.CoordinatorNode;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.FleetFile;
@@ -69,9 +69,6 @@ public final class LocalFleet implements AutoCloseable {
             fleet.requireFreePorts();
             if (isNew) {
                 fleet.found(credentialsFolder);
-            }
-            try (Archive archive = new Archive(settings.archive().open(), () -> null)) {
-                archive.mark(FleetId.parse(fleet.credentials.cluster()), Duration.ofSeconds(30));
             }
             // Whoever waits for this file must not find the one with the last run's processes.
             Files.deleteIfExists(settings.directory().resolve(FleetFile.NAME));
@@ -172,9 +169,13 @@ public final class LocalFleet implements AutoCloseable {
                         .formatted(node.data(), credentialsFolder));
             }
         }
+        FleetId fleet;
+        try (Archive archive = new Archive(settings.archive().open(), () -> null)) {
+            fleet = FleetFounding.create(archive);
+        }
         credentials.save(draft);
         for (LocalNode node : nodes(Role.COORDINATOR)) {
-            CoordinatorNode.format(node.data(), credentials.cluster(), node.id(), coordinators());
+            CoordinatorNode.format(node.data(), credentials.cluster(), fleet, node.id(), coordinators());
         }
         DurableFiles.move(draft, credentialsFolder);
     }

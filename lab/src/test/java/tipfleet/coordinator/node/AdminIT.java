@@ -126,8 +126,8 @@ class AdminIT {
     }
 
     @Test
-    void creatingIsExplicitHappensOnceAndFixesTheSeats(@TempDir Path data) throws Exception {
-        List<Object> node = List.of("--id", "coordinator-0", "--data", data, "--port", 9);
+    void creatingIsExplicitHappensOnceAndFixesTheSeats(@TempDir Path data, @TempDir Path archive) throws Exception {
+        List<Object> node = List.of("--id", "coordinator-0", "--data", data, "--archive", archive, "--port", 9);
         Cli.run("coordinator", node, fleet.options(), "--create");
         assertThat(Cli.runExpecting(2, "coordinator", node, fleet.options(), "--create"))
                 .contains("already has a log");

@@ -28,6 +28,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.DataDirectory;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.LowPriority;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Resources;
@@ -58,8 +59,8 @@ public final class CoordinatorNode implements AutoCloseable {
         this.resources = resources;
         Group group = new Group(
                 settings.id(), List.copyOf(settings.seats().endpoints().keySet()));
-        DataDirectory data =
-                resources.add(open(settings.data(), network.credentials().cluster(), settings.id(), settings.seats()));
+        DataDirectory data = resources.add(network.openData(settings.data(), owner(settings.id(), settings.seats())));
+        network.fleet().actAsCoordinator();
         MoveRegister moves = new MoveRegister(data.resolve(MOVES_FILE), settings.seats());
         ExecutorService planning = resources.add(Executors.newSingleThreadExecutor(LowPriority.threads("plan", 5)));
         Scheduler logThread = logThread();
@@ -108,9 +109,10 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** Makes a data folder that of a founding node. Each node of a new cluster needs this once; nothing else does. */
-    public static void format(Path data, String cluster, String id, Seats seats) {
-        try (DataDirectory folder = open(data, cluster, id, seats)) {
+    public static void format(Path data, String cluster, FleetId fleet, String id, Seats seats) {
+        try (DataDirectory folder = DataDirectory.open(data, cluster, owner(id, seats))) {
             RaftMember.format(new DiskLogFile(folder.resolve(LOG_FILE)));
+            folder.join(fleet);
         } catch (IOException e) {
             throw new SetupException("cannot create a cluster in " + data + ": " + e.getMessage(), e);
         }
@@ -143,9 +145,8 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     /** The label names every seat: with other seats a majority would be another set, and the log could lose entries. */
-    private static DataDirectory open(Path data, String cluster, String id, Seats seats) {
-        return DataDirectory.open(
-                data, cluster, id + " of " + String.join(",", seats.endpoints().keySet()));
+    private static String owner(String id, Seats seats) {
+        return id + " of " + String.join(",", seats.endpoints().keySet());
     }
 
     private void remindWhileRecovering(Scheduler thread) {

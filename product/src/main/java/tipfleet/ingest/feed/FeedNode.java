@@ -51,8 +51,7 @@ public final class FeedNode implements AutoCloseable {
     }
 
     private void open(FeedSettings settings, Network network) throws IOException {
-        DataDirectory data = resources.add(
-                DataDirectory.open(settings.data(), network.credentials().cluster(), "feed"));
+        DataDirectory data = resources.add(network.openData(settings.data(), "feed"));
         Spool spool = new Spool(data.resolve("blocks"), System::nanoTime);
         MemoryFile memory = resources.add(new MemoryFile(data));
         int relayPort = Ports.relay(settings.port());

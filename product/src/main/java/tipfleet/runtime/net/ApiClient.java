@@ -11,8 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.FleetId;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -22,13 +24,15 @@ import tools.jackson.databind.JsonNode;
  */
 public final class ApiClient implements AutoCloseable {
     private final Credentials credentials;
+    private final Supplier<@Nullable FleetId> fleet;
     private final HttpClient http;
 
     public ApiClient(Credentials credentials) {
-        this(credentials, null);
+        this(credentials, () -> null, null);
     }
 
-    ApiClient(Credentials credentials, @Nullable InetAddress source) {
+    ApiClient(Credentials credentials, Supplier<@Nullable FleetId> fleet, @Nullable InetAddress source) {
+        this.fleet = fleet;
         this.credentials = credentials;
         HttpClient.Builder builder = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
@@ -62,6 +66,10 @@ public final class ApiClient implements AutoCloseable {
     /** Sends any request, and reads its answer as JSON. The timeout covers the whole exchange. */
     public <T> T send(HttpRequest.Builder request, Class<T> type, Duration timeout)
             throws IOException, InterruptedException {
+        FleetId ours = fleet.get();
+        if (ours != null) {
+            request.setHeader(ApiServer.FLEET_HEADER, ours.toString());
+        }
         HttpRequest authorized = request.setHeader("Authorization", "Bearer " + credentials.secret())
                 .build();
         HttpResponse<byte[]> response = exchange(authorized, timeout);

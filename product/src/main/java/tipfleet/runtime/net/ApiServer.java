@@ -20,11 +20,15 @@ import javax.net.ssl.SSLParameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Metrics;
 
 /** Blocking HTTP, a virtual thread a request, for every API but the queries. It is HTTPS if there are certificates. */
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+    /** Nodes name their fleet in it. */
+    static final String FLEET_HEADER = "Tipfleet-Fleet";
+
     private static final String BEARER = "Bearer ";
     private static final long MAX_DISCARDED_BYTES = 1L << 30;
 
@@ -164,12 +168,21 @@ public final class ApiServer implements AutoCloseable {
                     call.setHeader("WWW-Authenticate", "Bearer");
                     throw new ApiException(401, "unauthorized", "send the cluster's secret as a bearer token");
                 }
+                requireSameFleet(call);
                 return route.handler();
             }
         }
         String allowed = String.join(", ", onPath.stream().map(Route::method).toList());
         call.setHeader("Allow", allowed);
         throw new ApiException(405, "method_not_allowed", "this route takes " + allowed);
+    }
+
+    private void requireSameFleet(ApiCall call) {
+        String theirs = call.header(FLEET_HEADER);
+        FleetId ours = network.fleet().id();
+        if (theirs != null && (ours == null || !theirs.equals(ours.toString()))) {
+            throw new ApiException(421, "another_fleet", "this node is not in the caller's fleet");
+        }
     }
 
     private boolean hasToken(ApiCall call) {

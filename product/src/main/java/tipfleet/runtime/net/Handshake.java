@@ -10,56 +10,76 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.runtime.os.LogLimiter;
 
 /**
- * Opens every connection between nodes: both ends prove that they know the cluster's secret, without sending it, and
- * agree on a service and its version. Then the handler sets the pipeline up for that service and removes itself.
+ * Opens every connection between nodes: both ends prove that they know the cluster's secret, without sending it, show
+ * that they are in one fleet, and agree on a service and its version. Then the handler sets the pipeline up for that
+ * service and removes itself.
  *
  * <pre>
- * listener: "TFL1" nonce[16]
- * dialler:  service[16] nonce[16] proof[32]
- * listener: verdict[1] proof[32]        proof = HMAC-SHA256(secret, side, both nonces, service)
+ * listener: "TFL2" nonce[16]
+ * dialler:  service[16] nonce[16] fleet[8] proof[32]
+ * listener: verdict[1] isCoordinator[1] fleet[8] proof[32]
  * </pre>
+ *
+ * A proof is the HMAC-SHA256 of all that both ends have sent before it. A fleet of 0 is a node that has none yet. It is
+ * refused by every node that has one, takes a coordinator's id from the refusal, and dials again. Two nodes that both
+ * have none may link, until either gets one.
  */
 public abstract sealed class Handshake extends ByteToMessageDecoder {
-    private static final int MAGIC = 0x54464c31;
+    private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
+    private static final int MAGIC = 0x54464c32;
     private static final int NONCE_BYTES = 16;
     private static final int SERVICE_BYTES = 16;
     private static final int PROOF_BYTES = 32;
+    private static final int HELLO_BYTES = SERVICE_BYTES + NONCE_BYTES + Long.BYTES;
+    private static final int REPLY_BYTES = 2 + Long.BYTES;
+    private static final long NO_FLEET = 0;
     private static final int TIMEOUT_SECONDS = 10;
     private static final byte ACCEPTED = 0;
     private static final byte WRONG_SECRET = 1;
     private static final byte UNKNOWN_SERVICE = 2;
+    private static final byte ANOTHER_FLEET = 3;
+    private static final LogLimiter STRAYS = new LogLimiter(Duration.ofSeconds(30));
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final Credentials credentials;
+    private final ByteArrayOutputStream transcript = new ByteArrayOutputStream();
     private @Nullable Future<?> deadline;
+    final Network network;
     final byte[] nonce = new byte[NONCE_BYTES];
 
-    private Handshake(Credentials credentials) {
-        this.credentials = credentials;
+    private Handshake(Network network) {
+        this.network = network;
         RANDOM.nextBytes(nonce);
     }
 
     /** For an accepted connection. The named service's setup adds its handlers at the end of the pipeline. */
-    public static Handshake listening(Credentials credentials, Map<String, Consumer<Channel>> services) {
-        return new Listening(credentials, services);
+    static Handshake listening(Network network, Map<String, Consumer<Channel>> services) {
+        return new Listening(network, services);
     }
 
     /** For a dialled connection. If it fails, the channel's close carries a reason: see {@link Dialer}. */
-    public static Handshake dialling(Credentials credentials, String service, Consumer<Channel> setup) {
-        return new Dialling(credentials, service, setup);
+    static Handshake dialling(Network network, String service, Consumer<Channel> setup) {
+        return new Dialling(network, service, setup);
     }
 
     @Override
@@ -80,22 +100,36 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
         fail(context, String.valueOf(cause.getMessage()));
     }
 
-    final byte[] proof(String side, byte[] listenerNonce, byte[] diallerNonce, byte[] service) {
+    /** Adds bytes that either end has sent to what the proofs cover, and returns them. */
+    final byte[] noted(byte[] bytes) {
+        transcript.writeBytes(bytes);
+        return bytes;
+    }
+
+    final byte[] proof() {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(credentials.secret().getBytes(UTF_8), "HmacSHA256"));
-            mac.update(side.getBytes(US_ASCII));
-            mac.update(listenerNonce);
-            mac.update(diallerNonce);
-            return mac.doFinal(service);
+            mac.init(new SecretKeySpec(network.credentials().secret().getBytes(UTF_8), "HmacSHA256"));
+            return mac.doFinal(transcript.toByteArray());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
     }
 
-    final void succeed(ChannelHandlerContext context, Consumer<Channel> setup) {
-        setup.accept(context.channel());
+    final long ownFleet() {
+        FleetId id = network.fleet().id();
+        return id == null ? NO_FLEET : id.bits();
+    }
+
+    final void succeed(ChannelHandlerContext context, long fleet, Consumer<Channel> setup) {
+        Channel channel = context.channel();
+        setup.accept(channel);
         context.pipeline().remove(this);
+        if (fleet == NO_FLEET) {
+            CompletableFuture<FleetId> known = network.fleet().known();
+            known.thenRun(channel::close);
+            channel.closeFuture().addListener(_ -> known.cancel(false));
+        }
     }
 
     static void fail(ChannelHandlerContext context, String reason) {
@@ -111,15 +145,15 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
         private final Map<String, Consumer<Channel>> services;
         private boolean refused;
 
-        Listening(Credentials credentials, Map<String, Consumer<Channel>> services) {
-            super(credentials);
+        Listening(Network network, Map<String, Consumer<Channel>> services) {
+            super(network);
             this.services = services;
         }
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
             super.channelActive(context);
-            context.writeAndFlush(Unpooled.buffer().writeInt(MAGIC).writeBytes(nonce));
+            context.writeAndFlush(Unpooled.buffer().writeInt(MAGIC).writeBytes(noted(nonce)));
         }
 
         @Override
@@ -127,66 +161,110 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
             if (refused) {
                 in.skipBytes(in.readableBytes());
             }
-            if (in.readableBytes() < SERVICE_BYTES + NONCE_BYTES + PROOF_BYTES) {
+            if (in.readableBytes() < HELLO_BYTES + PROOF_BYTES) {
                 return;
             }
-            byte[] service = take(in, SERVICE_BYTES);
-            byte[] theirNonce = take(in, NONCE_BYTES);
-            Consumer<Channel> setup = services.get(new String(service, US_ASCII).strip());
-            if (!MessageDigest.isEqual(take(in, PROOF_BYTES), proof("dialler", nonce, theirNonce, service))) {
-                refuse(context, WRONG_SECRET);
+            byte[] hello = noted(take(in, HELLO_BYTES));
+            Consumer<Channel> setup = services.get(new String(hello, 0, SERVICE_BYTES, US_ASCII).strip());
+            long theirs = ByteBuffer.wrap(hello).getLong(SERVICE_BYTES + NONCE_BYTES);
+            long ours = ownFleet();
+            if (!MessageDigest.isEqual(take(in, PROOF_BYTES), proof())) {
+                refuse(context, Unpooled.buffer().writeByte(WRONG_SECRET).writeZero(REPLY_BYTES - 1 + PROOF_BYTES));
+            } else if (theirs != ours) {
+                if (theirs != NO_FLEET && ours != NO_FLEET && STRAYS.allows()) {
+                    LOG.warn(
+                            "keeping out {}, which belongs to fleet {}; this is fleet {}",
+                            context.channel().remoteAddress(),
+                            new FleetId(theirs),
+                            new FleetId(ours));
+                }
+                refuse(context, reply(ANOTHER_FLEET, ours));
             } else if (setup == null) {
-                refuse(context, UNKNOWN_SERVICE);
+                refuse(context, reply(UNKNOWN_SERVICE, ours));
             } else {
-                byte[] proof = proof("listener", nonce, theirNonce, service);
-                context.writeAndFlush(Unpooled.buffer().writeByte(ACCEPTED).writeBytes(proof));
-                succeed(context, setup);
+                context.writeAndFlush(reply(ACCEPTED, ours));
+                succeed(context, ours, setup);
             }
         }
 
-        private void refuse(ChannelHandlerContext context, byte verdict) {
+        private ByteBuf reply(byte verdict, long fleet) {
+            byte[] reply = noted(ByteBuffer.allocate(REPLY_BYTES)
+                    .put(verdict)
+                    .put((byte) (network.fleet().isCoordinator() ? 1 : 0))
+                    .putLong(fleet)
+                    .array());
+            return Unpooled.wrappedBuffer(reply, proof());
+        }
+
+        private void refuse(ChannelHandlerContext context, ByteBuf reply) {
             refused = true;
-            context.writeAndFlush(Unpooled.buffer().writeByte(verdict).writeZero(PROOF_BYTES))
-                    .addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(reply).addListener(ChannelFutureListener.CLOSE);
         }
     }
 
     private static final class Dialling extends Handshake {
         private final String name;
-        private final byte[] service;
         private final Consumer<Channel> setup;
-        private byte @Nullable [] theirNonce;
+        private boolean greeted;
+        private long ours;
 
-        Dialling(Credentials credentials, String name, Consumer<Channel> setup) {
-            super(credentials);
+        Dialling(Network network, String name, Consumer<Channel> setup) {
+            super(network);
             if (name.length() > SERVICE_BYTES) {
                 throw new IllegalArgumentException("the service name " + name + " is too long");
             }
             this.name = name;
-            this.service = (name + " ".repeat(SERVICE_BYTES - name.length())).getBytes(US_ASCII);
             this.setup = setup;
         }
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (theirNonce == null && in.readableBytes() >= Integer.BYTES + NONCE_BYTES) {
-                if (in.readInt() != MAGIC) {
-                    in.skipBytes(in.readableBytes());
-                    fail(context, "it is not an internal port of tipfleet, or only one end has certificates");
-                    return;
-                }
-                theirNonce = take(in, NONCE_BYTES);
-                context.writeAndFlush(
-                        Unpooled.wrappedBuffer(service, nonce, proof("dialler", theirNonce, nonce, service)));
-            } else if (theirNonce != null && in.readableBytes() >= 1 + PROOF_BYTES) {
-                byte verdict = in.readByte();
-                boolean proved =
-                        MessageDigest.isEqual(take(in, PROOF_BYTES), proof("listener", theirNonce, nonce, service));
-                if (verdict == ACCEPTED && proved) {
-                    succeed(context, setup);
+            if (!greeted && in.readableBytes() >= Integer.BYTES + NONCE_BYTES) {
+                greet(context, in);
+            } else if (greeted && in.readableBytes() >= REPLY_BYTES + PROOF_BYTES) {
+                ByteBuffer reply = ByteBuffer.wrap(noted(take(in, REPLY_BYTES)));
+                if (MessageDigest.isEqual(take(in, PROOF_BYTES), proof())) {
+                    conclude(context, reply.get(), reply.get() != 0, reply.getLong());
                 } else {
-                    fail(context, verdict == UNKNOWN_SERVICE ? "it does not offer " + name : "it has another secret");
+                    fail(context, "it has another secret");
                 }
+            }
+        }
+
+        private void greet(ChannelHandlerContext context, ByteBuf in) {
+            if (in.readInt() != MAGIC) {
+                in.skipBytes(in.readableBytes());
+                fail(
+                        context,
+                        "it is not an internal port of this release of tipfleet, or only one end has certificates");
+                return;
+            }
+            greeted = true;
+            ours = ownFleet();
+            noted(take(in, NONCE_BYTES));
+            byte[] hello = noted(ByteBuffer.allocate(HELLO_BYTES)
+                    .put((name + " ".repeat(SERVICE_BYTES - name.length())).getBytes(US_ASCII))
+                    .put(nonce)
+                    .putLong(ours)
+                    .array());
+            context.writeAndFlush(Unpooled.wrappedBuffer(hello, proof()));
+        }
+
+        private void conclude(ChannelHandlerContext context, byte verdict, boolean isCoordinator, long theirs) {
+            if (verdict == ACCEPTED) {
+                succeed(context, ours, setup);
+            } else if (verdict == UNKNOWN_SERVICE) {
+                fail(context, "it does not offer " + name);
+            } else if (ours != NO_FLEET && theirs != NO_FLEET) {
+                fail(
+                        context,
+                        "it belongs to fleet " + new FleetId(theirs) + ", and this node to fleet " + new FleetId(ours)
+                                + ". If this node is the stray, start it again on an empty data folder");
+            } else {
+                if (ours == NO_FLEET && isCoordinator) {
+                    Thread.startVirtualThread(() -> network.fleet().adopt(new FleetId(theirs)));
+                }
+                context.close();
             }
         }
     }

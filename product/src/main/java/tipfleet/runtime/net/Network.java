@@ -7,9 +7,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.LowPriority;
 import tipfleet.runtime.os.SetupException;
 
@@ -30,6 +33,7 @@ public final class Network {
     private static final Executor TLS_HANDSHAKES = Executors.newSingleThreadExecutor(LowPriority.threads("tls", 3));
 
     private final Credentials credentials;
+    private final FleetIdentity fleet = new FleetIdentity();
     private final InetAddress address;
     private final String advertisedHost;
 
@@ -60,6 +64,22 @@ public final class Network {
         return credentials;
     }
 
+    public FleetIdentity fleet() {
+        return fleet;
+    }
+
+    /** Opens a node's {@link DataDirectory}, and ties this process to the fleet that it names, now or later. */
+    public DataDirectory openData(Path directory, String owner) throws IOException {
+        DataDirectory data = DataDirectory.open(directory, credentials.cluster(), owner);
+        try {
+            fleet.bind(data);
+            return data;
+        } catch (IOException | RuntimeException e) {
+            data.close();
+            throw e;
+        }
+    }
+
     public InetSocketAddress listenAddress(int port) {
         return new InetSocketAddress(address, port);
     }
@@ -71,7 +91,7 @@ public final class Network {
 
     /** A client of other nodes' HTTP APIs. */
     public ApiClient apiClient() {
-        return new ApiClient(credentials, sourceAddress());
+        return new ApiClient(credentials, fleet::id, sourceAddress());
     }
 
     /** Offers services on one port, under mutual TLS if there are certificates. Port 0 picks a free one. */
@@ -80,7 +100,7 @@ public final class Network {
         offers.forEach(offer -> services.put(offer.service().name(), accepting(offer)));
         return bind(loops, port, channel -> {
             addTls(channel, null);
-            channel.pipeline().addLast(Handshake.listening(credentials, services));
+            channel.pipeline().addLast(Handshake.listening(this, services));
         });
     }
 
@@ -90,7 +110,7 @@ public final class Network {
                 FramedLink.install(channel, service.down(), service.up(), service.maxMessageBytes(), handler);
         return keepConnected(loops, to, channel -> {
             addTls(channel, to);
-            channel.pipeline().addLast(Handshake.dialling(credentials, service.name(), setup));
+            channel.pipeline().addLast(Handshake.dialling(this, service.name(), setup));
         });
     }
 
@@ -100,13 +120,13 @@ public final class Network {
      */
     public Listener listenInTheClear(EventLoopGroup loops, int port, String service, Consumer<Channel> setup) {
         Map<String, Consumer<Channel>> services = Map.of(service, setup);
-        return bind(loops, port, channel -> channel.pipeline().addLast(Handshake.listening(credentials, services)));
+        return bind(loops, port, channel -> channel.pipeline().addLast(Handshake.listening(this, services)));
     }
 
     /** The other end of {@link #listenInTheClear}. {@code setup} runs for each new connection. */
     public Dialer dialInTheClear(EventLoopGroup loops, Endpoint to, String service, Consumer<Channel> setup) {
         return keepConnected(
-                loops, to, channel -> channel.pipeline().addLast(Handshake.dialling(credentials, service, setup)));
+                loops, to, channel -> channel.pipeline().addLast(Handshake.dialling(this, service, setup)));
     }
 
     private static <U, D> Consumer<Channel> accepting(Service.Offer<U, D> offer) {

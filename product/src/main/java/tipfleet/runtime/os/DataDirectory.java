@@ -9,28 +9,46 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's data folder, locked for as long as it is open, and labelled so that no other node or cluster uses it.
+ * A node's data folder, locked for as long as it is open, and labelled so that no other node or fleet uses it.
  *
- * <p>The label is the name of the empty file that is locked, {@code tipfleet+FORMAT+CLUSTER+OWNER}. Having no content,
- * it cannot be torn by a crash or damaged on disk.
+ * <p>The label is the name of the empty file that is locked, {@code tipfleet+2+CLUSTER+OWNER+FLEET}. Having no content,
+ * it cannot be torn by a crash or damaged on disk. FLEET is {@code none} until the node has joined one. Format 1, which
+ * 0.4.0 wrote, lacks that part.
  */
 public final class DataDirectory implements AutoCloseable {
-    private static final String FORMAT = "1";
-    private static final String PRODUCT = "tipfleet";
-    private static final List<String> LABEL_PARTS = List.of("product", "format", "cluster", "owner");
+    private static final String NO_FLEET = "none";
+    private static final Pattern LABEL = Pattern.compile(
+            "tipfleet\\+(?<format>[0-9]+)\\+(?<cluster>[^+]*)\\+(?<owner>[^+]*)(?:\\+(?<fleet>none|[0-9a-f]{16}))?");
 
     private final Path path;
-    private final Path label;
     private final FileChannel lock;
+    private volatile Label label;
 
-    private DataDirectory(Path path, String label) throws IOException {
+    private record Label(
+            int format,
+            String cluster,
+            String owner,
+            @Nullable FleetId fleet) {
+        static final int FORMAT = 2;
+
+        String fileName() {
+            String name = String.join("+", "tipfleet", Integer.toString(format), cluster, owner);
+            return format == 1 ? name : name + "+" + (fleet == null ? NO_FLEET : fleet);
+        }
+    }
+
+    private DataDirectory(Path path, Label label, FileChannel lock) {
         this.path = path;
-        this.label = path.resolve(label);
-        this.lock = lock(path, label);
+        this.label = label;
+        this.lock = lock;
     }
 
     /**
@@ -42,14 +60,38 @@ public final class DataDirectory implements AutoCloseable {
         Path path = directory.toAbsolutePath().normalize();
         try {
             DurableFiles.createDirectories(path);
-            List<String> label = List.of(PRODUCT, FORMAT, cluster, owner);
-            requireOurs(path, label);
-            DataDirectory opened = new DataDirectory(path, String.join("+", label));
+            Label found = findLabel(path);
+            Label label = found == null ? new Label(Label.FORMAT, cluster, owner, null) : found;
+            requireSame(path, "cluster", label.cluster(), cluster);
+            requireSame(path, "owner", label.owner(), owner);
+            DataDirectory opened = new DataDirectory(path, label, lock(path.resolve(label.fileName()), found == null));
             DurableFiles.sync(path);
             return opened;
         } catch (IOException e) {
             throw new SetupException("cannot use the data folder " + path + ": " + e, e);
         }
+    }
+
+    /** The fleet whose data this is, if the node has joined one. */
+    public @Nullable FleetId fleet() {
+        return label.fleet();
+    }
+
+    /** Whether 0.4.0 wrote the folder, and it has joined no fleet since. */
+    public boolean predatesFleetIds() {
+        return label.format() == 1;
+    }
+
+    /** Labels the folder as that fleet's, for good. */
+    public synchronized void join(FleetId fleet) throws IOException {
+        FleetId present = label.fleet();
+        if (present != null) {
+            requireSame(path, "fleet", present.toString(), fleet.toString());
+        }
+        Label joined = new Label(Label.FORMAT, label.cluster(), label.owner(), fleet);
+        Files.move(path.resolve(label.fileName()), path.resolve(joined.fileName()), StandardCopyOption.ATOMIC_MOVE);
+        label = joined;
+        DurableFiles.sync(path);
     }
 
     public Path path() {
@@ -62,7 +104,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Differs for a copy of the folder. */
     public String identity() throws IOException {
-        return FileIdentity.of(label);
+        return FileIdentity.of(path.resolve(label.fileName()));
     }
 
     /** The bytes left on the folder's file system. */
@@ -79,8 +121,8 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static FileChannel lock(Path path, String label) throws IOException {
-        FileChannel channel = FileChannel.open(path.resolve(label), CREATE, WRITE);
+    private static FileChannel lock(Path label, boolean create) throws IOException {
+        FileChannel channel = create ? FileChannel.open(label, CREATE, WRITE) : FileChannel.open(label, WRITE);
         OverlappingFileLockException heldByThisProcess = null;
         try {
             if (channel.tryLock() != null) {
@@ -90,31 +132,44 @@ public final class DataDirectory implements AutoCloseable {
             heldByThisProcess = e;
         }
         channel.close();
-        throw new SetupException("the data folder " + path + " is in use by a running tipfleet", heldByThisProcess);
+        throw new IOException("it is in use by a running tipfleet", heldByThisProcess);
     }
 
-    private static void requireOurs(Path path, List<String> expected) throws IOException {
+    /** Null if the folder is empty. */
+    private static @Nullable Label findLabel(Path path) throws IOException {
         List<String> names;
         try (Stream<Path> entries = Files.list(path)) {
             names = entries.map(entry -> entry.getFileName().toString())
                     .filter(name -> !name.equals("lost+found"))
                     .toList();
         }
-        List<List<String>> labels = names.stream()
-                .map(name -> List.of(name.split("\\+", -1)))
-                .filter(parts ->
-                        parts.size() == expected.size() && parts.getFirst().equals(PRODUCT))
-                .toList();
-        if (labels.isEmpty() && !names.isEmpty()) {
+        List<Matcher> labels =
+                names.stream().map(LABEL::matcher).filter(Matcher::matches).toList();
+        if (names.isEmpty()) {
+            return null;
+        }
+        if (labels.isEmpty()) {
             throw new SetupException("the data folder " + path + " has other files than tipfleet's; give an empty one");
         }
-        for (List<String> label : labels) {
-            for (int part = 0; part < label.size(); part++) {
-                if (!label.get(part).equals(expected.get(part))) {
-                    throw new SetupException("the data folder %s is of another %s: it has %s, and this node has %s"
-                            .formatted(path, LABEL_PARTS.get(part), label.get(part), expected.get(part)));
-                }
-            }
+        if (labels.size() > 1) {
+            throw new SetupException("the data folder " + path
+                    + " has several labels, so one folder was copied over another; empty it, and copy again");
+        }
+        Matcher label = labels.getFirst();
+        String fleet = label.group("fleet");
+        int format = fleet == null ? 1 : Label.FORMAT;
+        requireSame(path, "format", label.group("format"), Integer.toString(format));
+        return new Label(
+                format,
+                label.group("cluster"),
+                label.group("owner"),
+                fleet == null || fleet.equals(NO_FLEET) ? null : FleetId.parse(fleet));
+    }
+
+    private static void requireSame(Path path, String part, String found, String expected) {
+        if (!found.equals(expected)) {
+            throw new SetupException("the data folder %s is of another %s: it has %s, and this node has %s"
+                    .formatted(path, part, found, expected));
         }
     }
 }

@@ -5,8 +5,9 @@ import java.util.HexFormat;
 
 /** The random name that a fleet gets when it is created. Two fleets have different ids even if they share credentials. */
 public record FleetId(long bits) {
+    /** Never zero, which on a link stands for no fleet. */
     public static FleetId random() {
-        return new FleetId(new SecureRandom().nextLong());
+        return new FleetId(new SecureRandom().nextLong() | 1);
     }
 
     public static FleetId parse(String text) {

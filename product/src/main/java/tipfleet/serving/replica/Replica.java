@@ -50,8 +50,7 @@ public final class Replica implements AutoCloseable {
         this.settings = settings;
         this.parts = parts;
         PrometheusRegistry metrics = new PrometheusRegistry();
-        DataDirectory data = parts.add(
-                DataDirectory.open(settings.data(), network.credentials().cluster(), "replica"));
+        DataDirectory data = parts.add(network.openData(settings.data(), "replica"));
         Metrics.diskFree(metrics, data);
         CompletableFuture<Importer> importing = new CompletableFuture<>();
         store = parts.add(

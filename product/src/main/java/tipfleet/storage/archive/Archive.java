@@ -34,6 +34,11 @@ public final class Archive implements ObjectStore {
         this.fleet = fleet;
     }
 
+    /** The same store, for a node of that fleet. */
+    public Archive of(FleetId id) {
+        return new Archive(store, () -> id);
+    }
+
     /** The fleet whose archive this is, or nothing if it has no marker. */
     public Optional<FleetId> marker(Duration timeout) throws ArchiveAwayException {
         Optional<byte[]> content = store.get(ArchiveKeys.MARKER, timeout);

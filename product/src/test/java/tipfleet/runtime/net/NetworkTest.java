@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.DataDirectory;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 
@@ -78,11 +80,53 @@ class NetworkTest {
     }
 
     @Test
+    void aNodeOfAnotherFleetGetsNoLinkThoughItHasOurSecret() throws Exception {
+        Network coordinator = inFleet(1);
+        coordinator.fleet().actAsCoordinator();
+        Endpoint server = listen(coordinator, 0).endpoint();
+
+        dial(inFleet(2), server);
+        assertThat(echoed.poll(1, TimeUnit.SECONDS)).isNull();
+
+        dial(inFleet(1), server);
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+    }
+
+    @Test
+    void anEmptyFolderTakesItsFleetFromACoordinatorAndFromNobodyElse() throws Exception {
+        Network newcomer = Network.loopback(plain);
+        DataDirectory data = open.add(newcomer.openData(folder, "replica"));
+        dial(newcomer, listen(inFleet(2), 0).endpoint());
+        assertThat(echoed.poll(1, TimeUnit.SECONDS)).isNull();
+
+        Network coordinator = inFleet(1);
+        coordinator.fleet().actAsCoordinator();
+        dial(newcomer, listen(coordinator, 0).endpoint());
+
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+        assertThat(data.fleet()).isEqualTo(new FleetId(1));
+    }
+
+    @Test
+    void aLinkBetweenNodesWithNoFleetIsCheckedAgainOnceOneHasIt() throws Exception {
+        Network coordinator = Network.loopback(plain);
+        coordinator.fleet().actAsCoordinator();
+        Network replica = Network.loopback(plain);
+        dial(replica, listen(coordinator, 0).endpoint());
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+
+        coordinator.fleet().adopt(new FleetId(1));
+
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
+        assertThat(replica.fleet().id()).isEqualTo(new FleetId(1));
+    }
+
+    @Test
     void randomBytesAreRefusedAndTheListenerCarriesOn() throws Exception {
         Endpoint server = listen(plain, 0).endpoint();
         Random random = new Random(1);
         for (int i = 0; i < 50; i++) {
-            byte[] noise = new byte[64];
+            byte[] noise = new byte[72];
             random.nextBytes(noise);
             try (Socket socket = new Socket(server.host(), server.port())) {
                 socket.getOutputStream().write(noise);
@@ -141,18 +185,32 @@ class NetworkTest {
         return Credentials.load(directory);
     }
 
+    private Network inFleet(long id) {
+        Network network = Network.loopback(plain);
+        network.fleet().adopt(new FleetId(id));
+        return network;
+    }
+
     private Listener listen(Credentials credentials, int port) {
+        return listen(Network.loopback(credentials), port);
+    }
+
+    private Listener listen(Network network, int port) {
         LinkHandler<Note, Note> echo = new Quiet() {
             @Override
             public void received(Link<Note> link, Note note) {
                 link.send(note);
             }
         };
-        return open.add(Network.loopback(credentials).listen(loops, port, List.of(ECHO.handledBy(echo))));
+        return open.add(network.listen(loops, port, List.of(ECHO.handledBy(echo))));
     }
 
     private void dial(Credentials credentials, Endpoint server) {
-        open.add(Network.loopback(credentials).dial(loops, server, ECHO, new Quiet() {
+        dial(Network.loopback(credentials), server);
+    }
+
+    private void dial(Network network, Endpoint server) {
+        open.add(network.dial(loops, server, ECHO, new Quiet() {
             @Override
             public void opened(Link<Note> link) {
                 link.send(NOTE);

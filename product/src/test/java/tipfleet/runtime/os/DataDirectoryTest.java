@@ -30,6 +30,30 @@ class DataDirectoryTest {
     }
 
     @Test
+    void aFolderJoinsOneFleetForGoodAndStaysLocked() throws IOException {
+        try (DataDirectory data = DataDirectory.open(folder, "a", "replica")) {
+            assertThat(data.fleet()).isNull();
+            data.join(new FleetId(7));
+            assertThatThrownBy(() -> DataDirectory.open(folder, "a", "replica")).hasMessageContaining("in use");
+        }
+        try (DataDirectory data = DataDirectory.open(folder, "a", "replica")) {
+            assertThat(data.fleet()).isEqualTo(new FleetId(7));
+            assertThatThrownBy(() -> data.join(new FleetId(9))).hasMessageContaining("another fleet");
+        }
+    }
+
+    @Test
+    void aFolderOfTheLastReleaseOpensAndWaitsForItsFleet() throws IOException {
+        Files.createFile(folder.resolve("tipfleet+1+a+replica"));
+
+        try (DataDirectory data = DataDirectory.open(folder, "a", "replica")) {
+            assertThat(data.predatesFleetIds()).isTrue();
+            data.join(new FleetId(7));
+        }
+        assertThat(folder.toFile().list()).containsExactly("tipfleet+2+a+replica+0000000000000007");
+    }
+
+    @Test
     void aFolderOfOtherFilesIsLeftAlone() throws IOException {
         Files.writeString(folder.resolve("thesis.txt"), "years of work");
 

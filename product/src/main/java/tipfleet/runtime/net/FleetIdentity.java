@@ -1,0 +1,77 @@
+package tipfleet.runtime.net;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.runtime.os.DataDirectory;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.runtime.os.SetupException;
+
+/**
+ * The fleet that this process belongs to. It comes from the data folder. A process whose folder has none, or that has no
+ * folder, takes it from the first coordinator that it reaches. It never changes afterwards.
+ */
+public final class FleetIdentity {
+    private static final Logger LOG = LoggerFactory.getLogger(FleetIdentity.class);
+
+    private final CompletableFuture<FleetId> id = new CompletableFuture<>();
+    private final List<DataDirectory> folders = new CopyOnWriteArrayList<>();
+    private volatile boolean coordinator;
+
+    public @Nullable FleetId id() {
+        return id.getNow(null);
+    }
+
+    /** Lets the nodes that dial this one take the fleet's id from it. */
+    public void actAsCoordinator() {
+        coordinator = true;
+    }
+
+    /** Whether a folder that 0.4.0 wrote still waits for an id. */
+    public boolean isUpgrading() {
+        return folders.stream().anyMatch(DataDirectory::predatesFleetIds);
+    }
+
+    /** Joins that fleet, unless this process has one. It labels the folders first, so it waits for the disk. */
+    public synchronized void adopt(FleetId fleet) {
+        if (id.isDone()) {
+            return;
+        }
+        try {
+            for (DataDirectory folder : folders) {
+                folder.join(fleet);
+            }
+            LOG.info("this node now belongs to fleet {}", fleet);
+            id.complete(fleet);
+        } catch (IOException e) {
+            LOG.warn("cannot label the data folder with the fleet's id, and will try again: {}", e.toString());
+        }
+    }
+
+    boolean isCoordinator() {
+        return coordinator;
+    }
+
+    /** Completes when the id is known. Cancelling the result has no other effect. */
+    CompletableFuture<FleetId> known() {
+        return id.copy();
+    }
+
+    synchronized void bind(DataDirectory folder) throws IOException {
+        FleetId theirs = folder.fleet();
+        FleetId ours = id();
+        folders.add(folder);
+        if (ours == null && theirs != null) {
+            id.complete(theirs);
+        } else if (ours != null && theirs == null) {
+            folder.join(ours);
+        } else if (ours != null && !ours.equals(theirs)) {
+            throw new SetupException("the data folder %s is of fleet %s, and this process of fleet %s"
+                    .formatted(folder.path(), theirs, ours));
+        }
+    }
+}
