@@ -51,7 +51,9 @@ final class IdenticalAnswersCheck {
         Map<BlockName, Named> byBlock = new HashMap<>();
         for (Run.TipChange change : run.tipChanges()) {
             Named tip = change.tip();
-            if (!run.ledger().blocks().isEmpty() && run.ledger().find(tip.block()) == null) {
+            if (!run.ledger().blocks().isEmpty()
+                    && run.ledger().find(tip.block()) == null
+                    && !run.ledger().isOnlyStaged(tip.block())) {
                 violations.add("%s, named at %s, was never published", tip, Times.moment(change.seen()));
             }
             Named sameEpoch = byEpoch.putIfAbsent(tip.epoch(), tip);

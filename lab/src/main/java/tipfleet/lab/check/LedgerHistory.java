@@ -16,7 +16,8 @@ import tipfleet.protocol.ledger.Hash;
 
 /**
  * The blocks in the order in which the ledger published them. "Older" means earlier in this order. That covers
- * ancestors and abandoned branches alike, and owes nothing to what the fleet says of itself.
+ * ancestors and abandoned branches alike, and owes nothing to what the fleet says of itself. A block that was only
+ * ever staged has no place in the order: the ledger never stood on it.
  */
 final class LedgerHistory {
     /** A published block; {@code accepted} is {@link Fault#NEVER} if the feed never said so. */
@@ -25,6 +26,7 @@ final class LedgerHistory {
     private final List<Published> blocks;
     private final long[] abandonedAt;
     private final Map<Hash, Published> byHash = new HashMap<>();
+    private final Map<BlockName, Hash> parents = new HashMap<>();
 
     LedgerHistory(List<Publication> publications) {
         Map<Hash, Publication> offers = new LinkedHashMap<>();
@@ -32,6 +34,10 @@ final class LedgerHistory {
         for (Publication publication : publications.stream()
                 .sorted(Comparator.comparingLong(Publication::atMicros))
                 .toList()) {
+            parents.put(publication.block(), publication.parent());
+            if (publication.staged()) {
+                continue;
+            }
             offers.putIfAbsent(publication.block().hash(), publication);
             if (publication.stage() == Publication.Stage.ACCEPTED) {
                 acceptances.putIfAbsent(publication.block().hash(), publication.atMicros());
@@ -79,11 +85,16 @@ final class LedgerHistory {
         return abandonedAt[block.order()];
     }
 
+    /** Whether the block was posted, but never as the head. */
+    boolean isOnlyStaged(BlockName block) {
+        return parents.containsKey(block) && find(block) == null;
+    }
+
     boolean isOnChainOf(BlockName block, BlockName descendant) {
-        Published walker = find(descendant);
-        while (walker != null && walker.name().height() > block.height()) {
-            walker = byHash.get(walker.parent());
+        BlockName walker = descendant;
+        while (walker.height() > block.height() && parents.containsKey(walker)) {
+            walker = new BlockName(walker.height() - 1, parents.get(walker));
         }
-        return walker != null && walker.name().equals(block);
+        return walker.equals(block) && parents.containsKey(block);
     }
 }

@@ -8,7 +8,10 @@ import java.util.stream.IntStream;
 import tipfleet.lab.check.Summary.ChainStep;
 import tipfleet.lab.check.Summary.Named;
 
-/** P2. A request that starts after another response finished never gets an older block, or an abandoned branch. */
+/**
+ * P2. A request that starts after another response finished never gets an older block, or an abandoned branch. And a
+ * branch that is published as a whole becomes the tip in one step.
+ */
 final class OrderCheck {
     private OrderCheck() {}
 
@@ -37,6 +40,7 @@ final class OrderCheck {
                         relation(ledger, step.from(), step.to()), step.from(), step.to(), step.second());
             }
         }
+        checkWholeBranches(run, violations);
         List<String> findings = new ArrayList<>();
         findings.add("%,d tips with %,d branch switches; %,d changes of tip within chains of reads"
                 .formatted(run.tipChanges().size(), branchSwitches(run), chainSteps.size()));
@@ -46,6 +50,20 @@ final class OrderCheck {
             findings.add("the publisher's record is missing, so order was judged by the fleet's epochs alone");
         }
         return Verdict.of(Verdict.Promise.P2, run.tipChanges().size() > 1, findings, violations);
+    }
+
+    /**
+     * Every answer is compared with the model at the block that it names. So a payment that is on both branches of a
+     * fork can be missing only if some answer names the fork point again, which is a step back, or half of the new branch.
+     */
+    private static void checkWholeBranches(Run run, Violations violations) {
+        for (Run.TipChange change : run.tipChanges()) {
+            if (run.ledger().isOnlyStaged(change.tip().block())) {
+                violations.add(
+                        "half a branch: %s was only staged, but was served at %s, when a payment on both branches may have been missing",
+                        change.tip(), Times.moment(change.seen()));
+            }
+        }
     }
 
     private static String relation(LedgerHistory ledger, Named first, Named second) {

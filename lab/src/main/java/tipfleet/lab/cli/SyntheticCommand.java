@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ final class SyntheticCommand implements Callable<Integer> {
     }
 
     private int publish(LedgerSettings settings) throws IOException, InterruptedException {
-        URI url = feed.url();
+        List<URI> urls = feed.urls();
         LoadSettings.Recording recording = recordOptions.recording(0);
         spec.commandLine().getOut().println("Ledger: " + settings);
         try (var api = new ApiClient(feed.credentials());
@@ -74,7 +75,7 @@ final class SyntheticCommand implements Callable<Integer> {
             Consumer<Line> print = this::print;
             var log = new PublishLog(file == null ? print : print.andThen(file::append), record);
             long limit = blocks == null ? Publisher.ENDLESS : blocks;
-            try (var publisher = Publisher.start(settings, new FeedDestination(api, url), limit, log)) {
+            try (var publisher = Publisher.start(settings, new FeedDestination(api, urls), limit, log)) {
                 publisher.await();
             }
         }

@@ -15,7 +15,7 @@ public record PublishLog(Consumer<Line> results, @Nullable RecordWriter record) 
     @Override
     public void offering(SyntheticBlock block) {
         if (record != null) {
-            record.published(block.header(), Publication.Stage.OFFERED);
+            record.published(block.header(), Publication.Stage.OFFERED, block.staged());
         }
     }
 
@@ -30,7 +30,7 @@ public record PublishLog(Consumer<Line> results, @Nullable RecordWriter record) 
                 header.parent(),
                 block.fork()));
         if (record != null) {
-            record.published(header, Publication.Stage.ACCEPTED);
+            record.published(header, Publication.Stage.ACCEPTED, block.staged());
         }
     }
 }

@@ -82,11 +82,12 @@ public final class RecordReader implements AutoCloseable {
     }
 
     private Publication readPublication() throws IOException {
-        return new Publication(
-                pick(blocks, in.readInt()),
-                readHash(),
-                in.readBoolean() ? Publication.Stage.ACCEPTED : Publication.Stage.OFFERED,
-                in.readLong());
+        BlockName block = pick(blocks, in.readInt());
+        Hash parent = readHash();
+        int bits = in.readByte();
+        Publication.Stage stage =
+                (bits & RecordFormat.ACCEPTED_BIT) != 0 ? Publication.Stage.ACCEPTED : Publication.Stage.OFFERED;
+        return new Publication(block, parent, stage, (bits & RecordFormat.STAGED_BIT) != 0, in.readLong());
     }
 
     private Attempt readAttempt() throws IOException {

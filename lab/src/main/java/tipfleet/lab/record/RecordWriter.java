@@ -48,9 +48,9 @@ public final class RecordWriter implements AutoCloseable {
     }
 
     /** Notes that the block has reached this stage now. */
-    public void published(BlockHeader header, Publication.Stage stage) {
+    public void published(BlockHeader header, Publication.Stage stage, boolean staged) {
         var block = new BlockName(header.height(), header.hash());
-        write(new Publication(block, header.parent(), stage, RecordClock.nowMicros()));
+        write(new Publication(block, header.parent(), stage, staged, RecordClock.nowMicros()));
     }
 
     public synchronized void write(Entry entry) {
@@ -69,7 +69,8 @@ public final class RecordWriter implements AutoCloseable {
         out.writeByte(RecordFormat.PUBLICATION);
         out.writeInt(block);
         out.write(publication.parent().toBytes());
-        out.writeBoolean(publication.stage() == Publication.Stage.ACCEPTED);
+        out.writeByte((publication.stage() == Publication.Stage.ACCEPTED ? RecordFormat.ACCEPTED_BIT : 0)
+                | (publication.staged() ? RecordFormat.STAGED_BIT : 0));
         out.writeLong(publication.atMicros());
         // A publisher is often stopped by a signal, and answers can't be judged without its last blocks.
         out.flush();

@@ -3,6 +3,7 @@ package tipfleet.lab.synthetic;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -16,13 +17,13 @@ public interface Destination {
     /**
      * How far the fleet is.
      *
-     * @param head the newest block that it has registered
-     * @param missing registered blocks whose bytes the feed has lost, oldest first
+     * @param head the newest block that it has registered, other than staged ones
+     * @param missing registered blocks whose bytes no live feed has, oldest first
      */
     record Progress(Optional<BlockHeader> head, Optional<BlockHeader> tip, List<Hash> missing) {}
 
     Progress progress() throws IOException, InterruptedException;
 
     /** Returns once the feed has accepted the block. */
-    void post(Block block) throws IOException, InterruptedException;
+    void post(Block block, Placement placement) throws IOException, InterruptedException;
 }

@@ -3,20 +3,30 @@ package tipfleet.lab.synthetic;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.RefusedException;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.os.SetupException;
 
-/** A real feed. Each call is tried once, because between tries the publisher may have lost blocks to restore. */
+/** A real fleet's feeds. Each call is tried once, because between tries the publisher may have lost blocks to restore. */
 public final class FeedDestination implements Destination {
+    /** The publisher cures these by posting what the fleet has forgotten, or by staging less. */
+    private static final Set<String> CURABLE = Set.of("unknown_parent", "head_moved", "too_many_staged");
+
     private final FeedClient feed;
 
     public FeedDestination(ApiClient api, URI url) {
-        feed = new FeedClient(api, url, Duration.ZERO);
+        this(api, List.of(url));
+    }
+
+    public FeedDestination(ApiClient api, List<URI> urls) {
+        feed = new FeedClient(api, urls, Duration.ZERO);
     }
 
     @Override
@@ -31,10 +41,13 @@ public final class FeedDestination implements Destination {
     }
 
     @Override
-    public void post(Block block) throws IOException, InterruptedException {
+    public void post(Block block, Placement placement) throws IOException, InterruptedException {
         try {
-            feed.publish(block);
+            feed.publish(block, placement);
         } catch (RefusedException e) {
+            if (CURABLE.contains(e.code())) {
+                throw e;
+            }
             throw new SetupException("cannot publish block " + block.header() + ": " + e.getMessage(), e);
         }
     }

@@ -1,6 +1,6 @@
 package tipfleet.lab.synthetic;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,13 +10,13 @@ import tipfleet.protocol.ledger.Hash;
 
 /** The accepted blocks that the fleet may still need again. The feed's limit on blocks ahead of the tip bounds them. */
 final class KeptBlocks {
-    private final Map<Hash, SyntheticBlock> blocks = new HashMap<>();
+    private final Map<Hash, SyntheticBlock> blocks = new LinkedHashMap<>();
     private @Nullable Hash head;
     private @Nullable BlockHeader tip;
 
     void add(SyntheticBlock block) {
-        head = block.header().hash();
-        blocks.put(head, block);
+        head = block.staged() ? head : block.header().hash();
+        blocks.put(block.header().hash(), block);
         if (tip != null) {
             long deepestFork = tip.height() - Branches.MAX_DIG;
             blocks.values().removeIf(old -> old.header().height() < deepestFork);
@@ -25,6 +25,18 @@ final class KeptBlocks {
 
     void noteTip(Optional<BlockHeader> newest) {
         tip = newest.orElse(tip);
+    }
+
+    @Nullable
+    Hash head() {
+        return head;
+    }
+
+    /** The blocks from that place in the order of publishing. */
+    List<SyntheticBlock> from(int sequence) {
+        return blocks.values().stream()
+                .filter(block -> block.sequence() >= sequence)
+                .toList();
     }
 
     /** Also true while there is no block at all. */

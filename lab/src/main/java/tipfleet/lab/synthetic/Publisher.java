@@ -2,20 +2,24 @@ package tipfleet.lab.synthetic;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.ingest.publish.RefusedException;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
 
 /**
  * Posts a synthetic ledger to a feed in real time, on a thread of its own. It carries on after the newest block that
- * the fleet knows, and outlasts any outage. It keeps each block until the tip has passed it, and posts it again if the
- * feed loses it.
+ * the fleet knows, and outlasts any outage. It posts each fork as a whole branch. It keeps each block until the tip has
+ * passed it, and posts it again if the fleet loses it.
  */
 public final class Publisher implements AutoCloseable {
     public static final long ENDLESS = Long.MAX_VALUE;
@@ -23,7 +27,7 @@ public final class Publisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
     private static final Duration POLL = Duration.ofMillis(250);
 
-    /** Called on the publisher's thread, once for each new block. */
+    /** Called on the publisher's thread, for each new block. One that cannot be staged is offered again as the head. */
     public interface Listener {
         default void offering(SyntheticBlock block) {}
 
@@ -128,7 +132,8 @@ public final class Publisher implements AutoCloseable {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-            kept.add(ledger.next());
+            SyntheticBlock block = ledger.next();
+            kept.add(i == published - 1 ? block.asHead() : block);
         }
         return ledger;
     }
@@ -147,18 +152,13 @@ public final class Publisher implements AutoCloseable {
     private void publishAll(SyntheticLedger ledger) throws InterruptedException {
         long dueNanos = System.nanoTime();
         for (; blocksLeft > 0; blocksLeft--) {
-            SyntheticBlock block = ledger.next();
+            SyntheticBlock block = blocksLeft == 1 ? ledger.next().asHead() : ledger.next();
             Block spelledOut = block.toBlock();
             // Time lost to an outage is not made up, or the fleet would get a flood just as it recovers.
             long earliestNanos = System.nanoTime() - settings.interval().toNanos();
             dueNanos = Math.max(dueNanos + block.delay().toNanos(), earliestNanos);
             tendUntil(dueNanos);
-            listener.offering(block);
-            while (!tryPost(spelledOut)) {
-                tendUntil(System.nanoTime());
-            }
-            listener.accepted(block);
-            kept.add(block);
+            kept.add(post(block, spelledOut));
         }
         while (!kept.headIsTip()) {
             tendUntil(System.nanoTime() + POLL.toNanos());
@@ -183,23 +183,45 @@ public final class Publisher implements AutoCloseable {
             kept.noteTip(progress.tip());
             for (SyntheticBlock block : kept.find(progress.missing())) {
                 if (!paused) {
-                    LOG.info("The feed has lost block {}; posting it again", block.header());
-                    feed.post(block.toBlock());
+                    LOG.info("No feed has block {}; posting it again", block.header());
+                    feed.post(block.toBlock(), Placement.STAGED);
                 }
             }
+            repostForgotten(progress);
         } catch (IOException e) {
             awaitFeed(e);
         }
     }
 
-    private boolean tryPost(Block block) throws InterruptedException {
-        try {
-            feed.post(block);
-            feedAway = false;
-            return true;
-        } catch (IOException e) {
-            awaitFeed(e);
-            return false;
+    /** Coordinators that came back on old disks know only the blocks up to their last tip. */
+    private void repostForgotten(Destination.Progress progress) throws IOException, InterruptedException {
+        Hash head = progress.head().map(BlockHeader::hash).orElse(null);
+        if (!Objects.equals(head, kept.head())) {
+            for (SyntheticBlock block :
+                    kept.from(progress.head().map(this::sequenceOf).orElse(-1) + 1)) {
+                if (!paused) {
+                    feed.post(block.toBlock(), block.staged() ? Placement.STAGED : Placement.HEAD);
+                }
+            }
+        }
+    }
+
+    /** Returns the block as it was placed. */
+    private SyntheticBlock post(SyntheticBlock block, Block spelledOut) throws InterruptedException {
+        listener.offering(block);
+        while (true) {
+            try {
+                feed.post(spelledOut, block.staged() ? Placement.STAGED : Placement.HEAD.onlyAfter(kept.head()));
+                feedAway = false;
+                listener.accepted(block);
+                return block;
+            } catch (IOException e) {
+                if (e instanceof RefusedException refusal && refusal.code().equals("too_many_staged")) {
+                    return post(block.asHead(), spelledOut);
+                }
+                awaitFeed(e);
+                tendUntil(System.nanoTime());
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import tipfleet.protocol.ledger.Transaction;
  * @param parentSequence -1 for the first block
  * @param delay the time between the block before it in sequence and this one
  * @param fork whether it is one of the blocks that a branch switch brings at once
+ * @param staged whether more of those follow it, so that the ledger never stands on it
  * @param accounts the state, after this block, of every account that it changed
  */
 public record SyntheticBlock(
@@ -24,6 +25,7 @@ public record SyntheticBlock(
         BlockHeader header,
         Duration delay,
         boolean fork,
+        boolean staged,
         Payments payments,
         AccountStates accounts) {
 
@@ -33,7 +35,12 @@ public record SyntheticBlock(
 
     /** The same block, with its content in another place. */
     public SyntheticBlock with(SyntheticLedger.Content copy) {
-        return new SyntheticBlock(name, parentSequence, header, delay, fork, copy.payments(), copy.accounts());
+        return new SyntheticBlock(name, parentSequence, header, delay, fork, staged, copy.payments(), copy.accounts());
+    }
+
+    /** The same block, as one that is to be the head although its branch goes on. */
+    SyntheticBlock asHead() {
+        return new SyntheticBlock(name, parentSequence, header, delay, fork, false, payments, accounts);
     }
 
     /** Spells the block out, as it is published. */

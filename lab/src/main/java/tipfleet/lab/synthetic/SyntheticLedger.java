@@ -77,7 +77,8 @@ public final class SyntheticLedger {
                 FIRST_TIME_SECONDS + elapsedMillis / 1000,
                 payments.size());
         int parentSequence = parent == null ? -1 : parent.sequence();
-        var block = new SyntheticBlock(name, parentSequence, header, delay, fork, payments, content.accounts());
+        var block = new SyntheticBlock(
+                name, parentSequence, header, delay, fork, forkBlocksLeft > 0, payments, content.accounts());
         branches.add(block);
         head = block;
         return block;

@@ -109,6 +109,18 @@ class CheckerTest {
     }
 
     @Test
+    void anAnswerFromHalfOfABranchThatWasPublishedWholeBreaksP2() throws IOException {
+        assertBroken(run.staging(2).check((_, second) -> rightAnswer(second)), "half a branch", P2);
+    }
+
+    @Test
+    void crossingAWholeBranchInOneStepKeepsP2() throws IOException {
+        Report report = run.staging(2).check((_, s) -> between(s, 10.3, 10.9) ? answerFrom(FORK - 1) : rightAnswer(s));
+
+        assertKept(report, P2);
+    }
+
+    @Test
     void aClockThatIsOffByLessThanItsStatedErrorRaisesNoAlarm() throws IOException {
         run.withSecondClockAhead(80 * MILLISECOND, 40 * MILLISECOND);
 

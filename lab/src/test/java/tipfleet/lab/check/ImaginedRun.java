@@ -51,6 +51,7 @@ final class ImaginedRun {
     private String tipRead = "lease";
     private long secondHostAhead;
     private long clockError;
+    private int stagedBlocks;
     private Imports imports;
     private Period quiet = new Period(0, 0);
     private int blocksAccepted = Integer.MAX_VALUE;
@@ -75,6 +76,12 @@ final class ImaginedRun {
     /** Adds a line to the fault log. */
     ImaginedRun at(double second, String what) {
         faults.add("%d.%06d %s".formatted(START / SECOND + (long) second, Math.round(second % 1 * SECOND), what));
+        return this;
+    }
+
+    /** The fork's first blocks are posted with head=false. */
+    ImaginedRun staging(int blocks) {
+        stagedBlocks = blocks;
         return this;
     }
 
@@ -132,7 +139,12 @@ final class ImaginedRun {
                 Hash parent = name(block == FORK ? FORK_PARENT : block - 1).hash();
                 for (Publication.Stage stage : Publication.Stage.values()) {
                     if (stage == Publication.Stage.OFFERED || block < blocksAccepted) {
-                        first.write(new Publication(name(block), parent, stage, START + publishedAt(block)));
+                        first.write(new Publication(
+                                name(block),
+                                parent,
+                                stage,
+                                block >= FORK && block < FORK + stagedBlocks,
+                                START + publishedAt(block)));
                     }
                 }
             }

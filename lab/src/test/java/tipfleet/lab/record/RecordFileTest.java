@@ -79,10 +79,10 @@ class RecordFileTest {
     @Test
     void anotherVersionIsRefusedByName() throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        bytes[9] = 2;
+        bytes[9] = 3;
         Files.write(file, bytes);
 
-        assertThatIOException().isThrownBy(() -> new RecordReader(file)).withMessageContaining("format version 2");
+        assertThatIOException().isThrownBy(() -> new RecordReader(file)).withMessageContaining("format version 3");
     }
 
     private static List<Entry> entries(RecordReader reader) throws IOException {

@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -58,6 +60,32 @@ class PublisherTest {
     }
 
     @Test
+    void onlyTheLastBlockOfAForkBecomesTheHead() throws Exception {
+        publish(SETTINGS, 50);
+
+        List<SyntheticBlock> ledger =
+                Stream.generate(new SyntheticLedger(SETTINGS)::next).limit(50).toList();
+        List<BlockHeader> lastOfEachBurst = IntStream.range(0, 50)
+                .filter(i -> i == 49 || !ledger.get(i + 1).delay().isZero())
+                .mapToObj(i -> ledger.get(i).header())
+                .toList();
+        assertThat(feed.heads).isEqualTo(lastOfEachBurst).hasSizeLessThan(45);
+    }
+
+    @Test
+    void blocksThatTheCoordinatorsForgotArePostedAgain() throws Exception {
+        feed.holdTip();
+        try (var publisher = Publisher.start(SETTINGS, feed, 10, NOBODY)) {
+            await().until(() -> feed.registered().size() == 10);
+
+            feed.forgetAllBut(4);
+            publisher.await();
+        }
+
+        assertThat(feed.registered()).isEqualTo(firstBlocks(10));
+    }
+
+    @Test
     void aLimitOnTheWholeLedgerCountsTheBlocksOfEarlierRuns() throws Exception {
         publish(SETTINGS, 4);
 
@@ -97,11 +125,18 @@ class PublisherTest {
     private static final class FakeFeed implements Destination {
         private final List<Block> blocks = new ArrayList<>();
         private final List<Hash> missing = new ArrayList<>();
+        private final List<BlockHeader> heads = new ArrayList<>();
         private boolean held;
         private int failuresLeft;
 
         synchronized List<Block> registered() {
             return List.copyOf(blocks);
+        }
+
+        synchronized void forgetAllBut(int count) {
+            blocks.subList(count, blocks.size()).clear();
+            heads.retainAll(blocks.stream().map(Block::header).toList());
+            held = false;
         }
 
         synchronized void holdTip() {
@@ -115,18 +150,25 @@ class PublisherTest {
 
         @Override
         public synchronized Progress progress() {
-            Optional<BlockHeader> head = blocks.reversed().stream().findFirst().map(Block::header);
+            Optional<BlockHeader> head = heads.reversed().stream().findFirst();
             return new Progress(head, held || !missing.isEmpty() ? Optional.empty() : head, List.copyOf(missing));
         }
 
         @Override
-        public synchronized void post(Block block) throws IOException {
+        public synchronized void post(Block block, Placement placement) throws IOException {
             if (blocks.size() == 5 && failuresLeft-- > 0) {
                 throw new IOException("the fleet is too far behind");
             }
             missing.remove(block.hash());
             if (!blocks.contains(block)) {
+                if (placement.after() != null
+                        && !placement.after().equals(heads.getLast().hash())) {
+                    throw new IOException("the head has moved");
+                }
                 blocks.add(block);
+                if (!placement.staged()) {
+                    heads.add(block.header());
+                }
             }
         }
     }

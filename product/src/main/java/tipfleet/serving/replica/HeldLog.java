@@ -29,7 +29,7 @@ final class HeldLog {
         }
         loggedOrder = holdings.newest();
         for (Registered entry : progress.chain().blocks()) {
-            if (entry.order() == loggedOrder) {
+            if (entry.order() == loggedOrder && !entry.skipped()) {
                 Instant now = started.plusNanos(System.nanoTime() - startedNanos);
                 LOG.info("{}: holds {}:{} since {}", id, entry.height(), entry.hash(), now);
             }
