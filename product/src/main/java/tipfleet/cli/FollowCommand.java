@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tipfleet.ingest.follow.ChainRules;
 import tipfleet.ingest.follow.FollowSettings;
 import tipfleet.ingest.follow.Follower;
 import tipfleet.runtime.net.ApiClient;
@@ -30,6 +31,12 @@ final class FollowCommand implements Callable<Integer> {
             paramLabel = "URL",
             description = "With --feed: a replica or their balancer, to check that the fleet holds the node's chain.")
     private @Nullable URI replica;
+
+    @Option(
+            names = "--rules",
+            paramLabel = "RULES",
+            description = "For a chain whose id is not known: how it changes balances, ${COMPLETION-CANDIDATES}.")
+    private @Nullable ChainRules rules;
 
     @Option(
             names = "--state",
@@ -62,7 +69,7 @@ final class FollowCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         URI feedUrl = feed.url();
         List<URI> replicas = replica == null ? feed.localReplicas() : List.of(replica);
-        FollowSettings settings = new FollowSettings(rpc, feedUrl, replicas, state, startBlock, poll, batchSize);
+        FollowSettings settings = new FollowSettings(rpc, feedUrl, replicas, rules, state, startBlock, poll, batchSize);
         try (ApiClient api = new ApiClient(feed.credentials());
                 Follower follower = new Follower(settings, api)) {
             follower.run();

@@ -2,7 +2,9 @@ package tipfleet.ingest.follow;
 
 import static org.awaitility.Awaitility.await;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,19 +14,34 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.zip.GZIPInputStream;
+import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FreePorts;
+import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A real Ethereum node that mines only when told to. */
 final class Anvil implements AutoCloseable {
+    /** The first funded account. */
+    static final String SENDER = "0xf39fd6e51aad88f6f4ce6ab8827279cfffb92266";
+
+    /** What {@link #create} sends along. */
+    static final long VALUE = 3_000;
+
     /** Each address that was funded at genesis or that a transaction aimed at, on any branch. */
     final Set<String> addresses = new TreeSet<>();
 
     /** Every transaction that was sent, on any branch. */
     final List<String> transactions = new ArrayList<>();
+
+    /** As chains before the London fork need. */
+    boolean payByGasPrice;
 
     final URI url;
     private final Child child;
@@ -58,6 +75,49 @@ final class Anvil implements AutoCloseable {
         }
     }
 
+    /** A {@link ScriptedServer}'s script that passes every call on. */
+    JsonNode answer(String method, JsonNode params) {
+        try {
+            return call(method, params.valueStream().toArray());
+        } catch (NodeException e) {
+            throw new RpcError(-32000, e.getMessage());
+        }
+    }
+
+    ObjectNode dumpState() throws IOException {
+        byte[] compressed = Hex.parse(call("anvil_dumpState").stringValue());
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+            return ScriptedServer.JSON.readTree(in).asObject();
+        }
+    }
+
+    /** Every account that it knows of, as of that block. */
+    Map<Address, Account> state(Hash block) throws IOException, InterruptedException {
+        addresses.addAll(dumpState().get("accounts").propertyNames());
+        return new EthereumNode(client)
+                .accounts(addresses.stream().map(Address::parse).toList(), block);
+    }
+
+    /** Sends a transaction, by default from {@link #SENDER}. */
+    void send(Map<String, Object> fields) {
+        Map<String, Object> transaction = new HashMap<>(Map.of("from", SENDER, "gas", "0x30000"));
+        if (payByGasPrice) {
+            transaction.put("gasPrice", "0x77359400");
+        }
+        transaction.putAll(fields);
+        transactions.add(call("eth_sendTransaction", transaction).stringValue());
+    }
+
+    /** Runs the code as a new contract's constructor. */
+    void create(String code) {
+        send(Map.of("data", "0x" + code, "value", Quantity.format(VALUE)));
+    }
+
+    /** Mines what was sent. A time of its own gives each block a hash of its own. */
+    synchronized void mine() {
+        call("evm_mine", time++);
+    }
+
     long height() {
         return Quantity.parseLong(call("eth_blockNumber").stringValue());
     }
@@ -75,8 +135,7 @@ final class Anvil implements AutoCloseable {
             String miner = new Address(0, 1, random.nextInt(3)).toString();
             addresses.add(miner);
             call("anvil_setCoinbase", miner);
-            // A time of its own gives each block a hash of its own.
-            call("evm_mine", time++);
+            mine();
         }
     }
 
@@ -92,27 +151,20 @@ final class Anvil implements AutoCloseable {
     }
 
     private void send(Random random) {
-        String target = new Address(0, 2, random.nextInt(40)).toString();
-        String pushTarget = "73" + target.substring(2);
-        Map<String, String> transaction = new HashMap<>();
+        Address target = new Address(0, 2, random.nextInt(40));
+        Map<String, Object> transaction = new HashMap<>();
         transaction.put("from", senders.get(random.nextInt(senders.size() - 1)));
         transaction.put("value", Quantity.format(1 + random.nextInt(1_000_000)));
-        transaction.put("gas", "0x30000");
         // With no recipient, the data runs as a new contract's constructor.
         switch (random.nextInt(6)) {
-            case 0 -> transaction.put("to", target);
-            // CALL the target with the value: an internal transfer.
-            case 1 -> transaction.put("data", "0x600080808034" + pushTarget + "5af100");
-            // SELFDESTRUCT in the target's favour.
-            case 2 -> transaction.put("data", "0x" + pushTarget + "ff");
-            // LOG1 and LOG2 with the target as a topic. The contract keeps the value.
-            case 3 -> transaction.put("data", "0x" + pushTarget + "8060206000a1600160006000a200");
-            // CREATE a second contract with the value.
-            case 4 -> transaction.put("data", "0x60008034f000");
-            // Pay the target and then REVERT, which leaves only the fee.
-            default -> transaction.put("data", "0x600080808034" + pushTarget + "5af1600080fd");
+            case 0 -> transaction.put("to", target.toString());
+            case 1 -> transaction.put("data", "0x" + Evm.pay(target));
+            case 2 -> transaction.put("data", "0x" + Evm.selfDestruct(target));
+            case 3 -> transaction.put("data", "0x" + Evm.log(target) + Evm.logTransfer(target, transactions.size()));
+            case 4 -> transaction.put("data", "0x" + Evm.CREATE_CHILD);
+            default -> transaction.put("data", "0x" + Evm.pay(target) + Evm.logTransfer(target, 1) + Evm.REVERT);
         }
-        addresses.add(target);
-        transactions.add(call("eth_sendTransaction", transaction).stringValue());
+        addresses.add(target.toString());
+        send(transaction);
     }
 }

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,25 +13,19 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.ingest.follow.NodeClient.Call;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.storage.ethereum.Quantity;
@@ -42,15 +34,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A real follower and fleet behind a real node. The fleet's answers must be the node's own. */
 @Tag("tools")
-@InBothReadModes
 class FollowerIT {
     private static final String[] FIXED_GENESIS = {"--timestamp", "1900000000"};
 
     private final Random random = new Random(1);
     private final List<AutoCloseable> started = new ArrayList<>();
-
-    @Parameter
-    private ReadMode mode;
 
     @TempDir
     private Path folder;
@@ -66,9 +54,8 @@ class FollowerIT {
     @BeforeEach
     void start() throws Exception {
         anvil = closeLater(new Anvil(folder, FIXED_GENESIS));
-        proxy = closeLater(new ScriptedServer(forwardTo(anvil)));
+        proxy = closeLater(new ScriptedServer(anvil::answer));
         fleet = closeLater(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
-                .withTipRead(mode)
                 .with(Role.REPLICA, "--warm-up", "0s", "--drain-time", "0s")));
         replica = closeLater(new NodeClient(fleet.node("replica-0").url().resolve("/rpc"), 500));
         feed = new FeedClient(
@@ -90,7 +77,11 @@ class FollowerIT {
             if (faults.nextInt(50) == 0) {
                 throw new RpcError(faults.nextBoolean() ? -32005 : -32603, "not now");
             }
-            return forwardTo(anvil).apply(method, params);
+            JsonNode result = anvil.answer(method, params);
+            if (method.equals("eth_getBlockReceipts") && faults.nextInt(4) == 0) {
+                result.forEach(receipt -> receipt.asObject().putArray("logs"));
+            }
+            return result;
         };
         anvil.mine(20, random);
         Child follower = follow();
@@ -132,7 +123,7 @@ class FollowerIT {
                             params.get(0),
                             heights.get(params.at("/1/blockHash").stringValue()));
                 }
-                JsonNode result = forwardTo(anvil).apply(method, params);
+                JsonNode result = anvil.answer(method, params);
                 if (method.startsWith("eth_getBlockBy") && result.isObject()) {
                     heights.put(
                             result.get("hash").stringValue(),
@@ -165,25 +156,24 @@ class FollowerIT {
                 Map.entry(behind, "is far behind"),
                 Map.entry(otherId, "is on chain 7, but the fleet holds chain 31337"),
                 Map.entry(otherGenesis, "none of the fleet's recent blocks"))) {
-            proxy.script = forwardTo(wrong.getKey());
+            proxy.script = wrong.getKey()::answer;
             await().atMost(Child.PATIENCE).until(() -> follower.output().contains(wrong.getValue()));
         }
         assertThat(closeLater(Programs.follower(fleet, otherId.url)).awaitExit(2))
                 .contains("is on chain 7");
         assertThat(feed.ledger().head().hash()).isEqualTo(head);
 
-        proxy.script = forwardTo(anvil);
+        proxy.script = anvil::answer;
         anvil.mine(1, random);
         assertFleetCatchesUp();
     }
 
     @Test
     void anotherKindOfNodeIsFollowedOnlyFromAWholeState() throws Exception {
-        proxy.script = (method, params) -> method.equals("web3_clientVersion")
-                ? JSON.valueToTree("Geth")
-                : forwardTo(anvil).apply(method, params);
+        proxy.script = (method, params) ->
+                method.equals("web3_clientVersion") ? JSON.valueToTree("Geth") : anvil.answer(method, params);
         anvil.mine(30, random);
-        ObjectNode dump = dumpState();
+        ObjectNode dump = anvil.dumpState();
         Path whole = Files.writeString(folder.resolve("whole.json"), dump.toString());
         dump.withObject("/accounts").remove(anvil.call("eth_accounts").get(9).stringValue());
         Path partial = Files.writeString(folder.resolve("partial.json"), dump.toString());
@@ -197,6 +187,19 @@ class FollowerIT {
         follow("--state", whole.toString(), "--start-block", "30");
         awaitTip();
         assertSameAnswers(stateCalls("latest"));
+    }
+
+    @Test
+    void aChainWhoseRulesAreUnknownIsFollowedOnlyOnTheOperatorsWord() throws Exception {
+        anvil = closeLater(new Anvil(folder, "--chain-id", "137"));
+        proxy.script = anvil::answer;
+        anvil.mine(3, random);
+
+        assertThat(follow().awaitExit(2)).contains("the rules of chain 137 are unknown");
+        assertThat(feed.ledger().head()).isNull();
+
+        follow("--rules", "ethereum");
+        assertFleetCatchesUp();
     }
 
     @Test
@@ -240,7 +243,7 @@ class FollowerIT {
 
     /** Asks about every account that the node has or had, also those that only contracts know of. */
     private List<Call> stateCalls(String block) throws IOException {
-        anvil.addresses.addAll(dumpState().get("accounts").propertyNames());
+        anvil.addresses.addAll(anvil.dumpState().get("accounts").propertyNames());
         List<Call> calls = new ArrayList<>();
         for (String address : anvil.addresses) {
             calls.add(new Call("eth_getBalance", address, block));
@@ -254,17 +257,22 @@ class FollowerIT {
         try (NodeClient node = new NodeClient(anvil.url, 500)) {
             List<JsonNode> theirs = node.batch(calls);
             for (int i = 0; i < calls.size(); i++) {
-                assertThat(ours.get(i)).as("%s", calls.get(i)).isEqualTo(standard(theirs.get(i)));
+                assertThat(sizeless(ours.get(i))).as("%s", calls.get(i)).isEqualTo(sizeless(standard(theirs.get(i))));
             }
         }
     }
 
-    /** Drops the two fields that anvil adds to the specification's. */
+    /** Drops what anvil adds to the specification: two fields, and a price of blobs where there are none. */
     private static JsonNode standard(JsonNode answer) {
         answer.findParents("totalDifficulty").forEach(block -> block.asObject().remove("totalDifficulty"));
         answer.findParents("cumulativeGasUsed")
-                .forEach(receipt -> receipt.asObject().remove("blockTimestamp"));
+                .forEach(receipt -> receipt.asObject().remove(List.of("blockTimestamp", "blobGasPrice")));
         return answer;
+    }
+
+    /** Anvil's size of a block is a few bytes less than its encoding. EthereumNodeTest checks ours. */
+    private static JsonNode sizeless(JsonNode answer) {
+        return answer.isObject() ? answer.asObject().without("size") : answer;
     }
 
     private void awaitTip() {
@@ -276,25 +284,8 @@ class FollowerIT {
                         .equals(anvil.headHash()));
     }
 
-    private ObjectNode dumpState() throws IOException {
-        byte[] compressed = Hex.parse(anvil.call("anvil_dumpState").stringValue());
-        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
-            return JSON.readTree(in).asObject();
-        }
-    }
-
     private Child follow(String... options) throws IOException {
         return closeLater(Programs.follower(fleet, proxy.url(), options));
-    }
-
-    private static BiFunction<String, JsonNode, JsonNode> forwardTo(Anvil node) {
-        return (method, params) -> {
-            try {
-                return node.call(method, params.valueStream().toArray());
-            } catch (NodeException e) {
-                throw new RpcError(-32000, e.getMessage());
-            }
-        };
     }
 
     private <T extends AutoCloseable> T closeLater(T resource) {

@@ -4,14 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.IntPredicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import tipfleet.ingest.follow.CallTrace.Echoes;
 import tipfleet.ingest.follow.NodeClient.Call;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -19,19 +14,14 @@ import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * Reads an Ethereum node's chain. Every call about a block names it by hash, so that a fork between two calls gives
  * an error and not a mix of two blocks.
  */
-final class EthereumNode implements FleetTree.Headers {
-    private static final Logger LOG = LoggerFactory.getLogger(EthereumNode.class);
-    private static final long FIRST_PAUSE_MILLIS = 20;
-    private static final long LAST_PAUSE_MILLIS = 640;
+final class EthereumNode implements FleetTree.Headers, ChangedAccounts.States {
     private static final long MAINNET = 1;
 
     /** Where mainnet moved the DAO's balances by decree: no transaction, trace or header field shows it. */
@@ -42,11 +32,13 @@ final class EthereumNode implements FleetTree.Headers {
             "prestateTracer",
             "tracerConfig",
             Map.of("diffMode", true, "disableCode", true, "disableStorage", true));
-    private static final Map<String, Object> TOP_CALLS =
-            Map.of("tracer", "callTracer", "tracerConfig", Map.of("onlyTopCall", true));
+    private static final Map<String, Object> CALLS = Map.of("tracer", "callTracer");
 
     /** What the node says of itself now. */
     record Status(long chainId, BlockHeader head) {}
+
+    /** The chain that blocks are read as part of. */
+    record ChainSpec(long id, ChainRules rules) {}
 
     private final NodeClient client;
 
@@ -59,13 +51,13 @@ final class EthereumNode implements FleetTree.Headers {
                 client.batch(List.of(new Call("eth_chainId"), new Call("eth_getBlockByNumber", "latest", false)));
         return new Status(
                 Fields.parse(results.get(0), "chain id", Quantity::parseLong),
-                NodeBlock.header(present(results.get(1), "latest")));
+                CheckedBlock.summary(present(results.get(1), "latest")));
     }
 
     @Override
     public BlockHeader header(long height) throws InterruptedException {
-        BlockHeader header =
-                NodeBlock.header(present(client.call("eth_getBlockByNumber", Quantity.format(height), false), height));
+        BlockHeader header = CheckedBlock.summary(
+                present(client.call("eth_getBlockByNumber", Quantity.format(height), false), height));
         if (header.height() != height) {
             throw new NodeException("the node gave block " + header + " for height " + height);
         }
@@ -74,39 +66,45 @@ final class EthereumNode implements FleetTree.Headers {
 
     @Override
     public BlockHeader header(Hash hash) throws InterruptedException {
-        return NodeBlock.header(block(hash, false));
+        return CheckedBlock.summary(block(hash, false));
     }
 
     Hash stateRoot(Hash block) throws InterruptedException {
-        return Fields.hash(block(block, false), "stateRoot");
+        return Fields.hash(CheckedHeader.of(block(block, false)).json(), "stateRoot");
     }
 
     /** The block with the accounts that it changed. */
-    Block read(Hash hash, long chainId) throws InterruptedException {
-        NodeBlock block = withReceipts(hash);
-        if (chainId == MAINNET && block.header().height() == DAO_FORK_HEIGHT) {
-            throw new SetupException("block " + DAO_FORK_HEIGHT + " changed balances in a way that nodes do not report;"
+    Block read(Hash hash, ChainSpec chain) throws InterruptedException {
+        CheckedBlock block = checked(hash, chain);
+        if (chain.id() == MAINNET && block.summary().height() == DAO_FORK_HEIGHT) {
+            throw new NodeException("block " + DAO_FORK_HEIGHT + " changed balances in a way that nodes do not report;"
                     + " start a new fleet from a state dump of that block or a later one");
         }
-        Set<Address> rewarded = block.rewarded();
-        for (int i = 0; i < block.uncleCount(); i++) {
-            JsonNode uncle = client.call("eth_getUncleByBlockHashAndIndex", hash.toString(), Quantity.format(i));
-            rewarded.add(Fields.address(uncle, "miner"));
+        List<JsonNode> topCalls = trace(block, CALLS);
+        StateDiffs diffs = StateDiffs.of(trace(block, STATE_DIFFS));
+        List<CallTrace> calls = block.calls(topCalls, Echoes.IGNORED);
+        List<Account> changed;
+        try {
+            changed = new ChangedAccounts(block, calls, diffs).read(this);
+        } catch (NodeException e) {
+            List<CallTrace> literal = block.calls(topCalls, Echoes.BELIEVED);
+            if (literal.equals(calls)) {
+                throw e;
+            }
+            calls = literal;
+            changed = new ChangedAccounts(block, calls, diffs).read(this);
         }
-        SortedMap<Address, Account> traced = block.traced(trace(block, STATE_DIFFS));
-        traced.keySet().removeAll(rewarded);
-        List<Account> changed = new ArrayList<>(confirmed(traced, hash));
-        changed.addAll(accounts(rewarded, hash));
-        return finish(block, chainId, changed);
+        return finish(block, chain, calls, changed);
     }
 
     /** The block with the given accounts, which for a ledger's first block are all that exist. */
-    Block read(Hash hash, long chainId, List<Account> accounts) throws InterruptedException {
-        return finish(withReceipts(hash), chainId, accounts);
+    Block read(Hash hash, ChainSpec chain, List<Account> accounts) throws InterruptedException {
+        CheckedBlock block = checked(hash, chain);
+        return finish(block, chain, block.calls(trace(block, CALLS), Echoes.IGNORED), accounts);
     }
 
-    /** Asks for each account's state after the block, so that no rule about fees or rewards is repeated here. */
-    List<Account> accounts(Collection<Address> addresses, Hash block) throws InterruptedException {
+    @Override
+    public SortedMap<Address, Account> accounts(Collection<Address> addresses, Hash block) throws InterruptedException {
         Map<String, String> at = Map.of("blockHash", block.toString());
         List<Call> calls = new ArrayList<>();
         for (Address address : addresses) {
@@ -114,54 +112,41 @@ final class EthereumNode implements FleetTree.Headers {
             calls.add(new Call("eth_getTransactionCount", address.toString(), at));
         }
         var results = client.batch(calls).iterator();
-        List<Account> accounts = new ArrayList<>();
+        SortedMap<Address, Account> accounts = new TreeMap<>();
         for (Address address : addresses) {
-            accounts.add(new Account(
+            accounts.put(
                     address,
-                    Amount.of(Fields.parse(results.next(), "balance", Quantity::parse)),
-                    Fields.parse(results.next(), "nonce", Quantity::parseLong)));
+                    new Account(
+                            address,
+                            Amount.of(Fields.quantityOf(results.next(), "balance")),
+                            Fields.parse(results.next(), "nonce", Quantity::parseLong)));
         }
         return accounts;
     }
 
-    /**
-     * Holds two witnesses against each other. Asked about its head while it mines, anvil answers from the next block,
-     * which passes in a moment. Tracers differ between clients, which does not pass, so then the node's answer stands.
-     */
-    private Collection<Account> confirmed(SortedMap<Address, Account> traced, Hash block) throws InterruptedException {
-        SortedMap<Address, Account> answers = new TreeMap<>();
-        Set<Address> disputed = new TreeSet<>(traced.keySet());
-        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis *= 2) {
-            accounts(disputed, block).forEach(account -> answers.put(account.address(), account));
-            disputed.removeIf(address -> Objects.equals(answers.get(address), traced.get(address)));
-            if (disputed.isEmpty()) {
-                return answers.values();
-            }
-            if (pauseMillis > LAST_PAUSE_MILLIS) {
-                LOG.warn("The node's trace of {} disagrees with its state; taking the state of {}", block, disputed);
-                return answers.values();
-            }
-            Thread.sleep(pauseMillis);
+    private CheckedBlock checked(Hash hash, ChainSpec chain) throws InterruptedException {
+        JsonNode block = block(hash, true);
+        List<JsonNode> uncles = new ArrayList<>();
+        for (int i = 0; i < block.path("uncles").size(); i++) {
+            uncles.add(client.call("eth_getUncleByBlockHashAndIndex", hash.toString(), Quantity.format(i)));
         }
+        return new CheckedBlock(block, client.call("eth_getBlockReceipts", hash.toString()), uncles, chain.rules());
     }
 
-    private NodeBlock withReceipts(Hash hash) throws InterruptedException {
-        return new NodeBlock(block(hash, true), client.call("eth_getBlockReceipts", hash.toString()));
-    }
-
-    private Block finish(NodeBlock block, long chainId, List<Account> accounts) throws InterruptedException {
-        IntPredicate succeeded = block.lacksStatuses() ? block.statuses(trace(block, TOP_CALLS)) : block.statuses();
+    private Block finish(CheckedBlock block, ChainSpec chain, List<CallTrace> calls, List<Account> accounts)
+            throws InterruptedException {
         // Some nodes turn a hash into a height and then read by height. Their answers hold only if it still stands.
-        if (!header(block.header().height()).equals(block.header())) {
-            throw new NodeException("the node abandoned " + block.header() + " while it was being read");
+        if (!header(block.summary().height()).equals(block.summary())) {
+            throw new NodeException("the node abandoned " + block.summary() + " while it was being read");
         }
-        return block.toBlock(chainId, succeeded, accounts);
+        return block.toBlock(chain.id(), calls, accounts);
     }
 
-    private JsonNode trace(NodeBlock block, Map<String, Object> tracer) throws InterruptedException {
-        return block.header().transactionCount() == 0
-                ? JsonNodeFactory.instance.arrayNode()
-                : client.call("debug_traceBlockByHash", block.header().hash().toString(), tracer);
+    private List<JsonNode> trace(CheckedBlock block, Map<String, Object> tracer) throws InterruptedException {
+        return block.transactions().isEmpty()
+                ? List.of()
+                : block.traceResults(client.call(
+                        "debug_traceBlockByHash", block.summary().hash().toString(), tracer));
     }
 
     private JsonNode block(Hash hash, boolean wholeTransactions) throws InterruptedException {

@@ -2,13 +2,17 @@ package tipfleet.ingest.follow;
 
 import java.math.BigInteger;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the values in a node's replies. One that is missing or malformed is a {@link NodeException} that names it. */
 final class Fields {
+    private static final Pattern LEADING_ZEROS = Pattern.compile("^0x0+(?=.)");
+
     private Fields() {}
 
     static Hash hash(JsonNode object, String name) {
@@ -19,12 +23,24 @@ final class Fields {
         return parse(object.path(name), name, Address::parse);
     }
 
+    static byte[] bytes(JsonNode object, String name) {
+        return parse(object.path(name), name, Hex::parse);
+    }
+
     static long number(JsonNode object, String name) {
-        return parse(object.path(name), name, Quantity::parseLong);
+        return parse(object.path(name), name, text -> Quantity.parseLong(unpadded(text)));
     }
 
     static BigInteger quantity(JsonNode object, String name) {
-        return parse(object.path(name), name, Quantity::parse);
+        return quantityOf(object.path(name), name);
+    }
+
+    static BigInteger quantityOf(JsonNode value, String what) {
+        return parse(value, what, text -> Quantity.parse(unpadded(text)));
+    }
+
+    static BigInteger quantityOrZero(JsonNode object, String name) {
+        return object.hasNonNull(name) ? quantity(object, name) : BigInteger.ZERO;
     }
 
     static JsonNode array(JsonNode value, String what) {
@@ -47,5 +63,10 @@ final class Fields {
         } catch (IllegalArgumentException e) {
             throw new NodeException("the node's reply has a malformed " + what + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Some nodes pad a signature's numbers to 32 bytes. */
+    private static String unpadded(String number) {
+        return number.startsWith("0x0") ? LEADING_ZEROS.matcher(number).replaceFirst("0x") : number;
     }
 }

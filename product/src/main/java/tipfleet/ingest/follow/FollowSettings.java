@@ -12,6 +12,7 @@ import tipfleet.runtime.os.SetupException;
  *
  * @param node the Ethereum node's JSON-RPC URL
  * @param replicas where to ask which chain the fleet holds; any one will do
+ * @param rules null to go by the chain id
  * @param stateFile the accounts at {@code startHeight}; both matter only while the fleet is empty
  * @param batchSize the most calls in one request to the node
  */
@@ -19,6 +20,7 @@ public record FollowSettings(
         URI node,
         URI feed,
         List<URI> replicas,
+        @Nullable ChainRules rules,
         @Nullable Path stateFile,
         long startHeight,
         Duration pollInterval,

@@ -5,9 +5,11 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.ingest.follow.EthereumNode.ChainSpec;
 import tipfleet.ingest.follow.EthereumNode.Status;
 import tipfleet.ingest.follow.FleetTree.Missing;
 import tipfleet.ingest.follow.FleetTree.NodeFarBehind;
@@ -91,14 +93,14 @@ public final class Follower implements AutoCloseable {
         if (status.chainId() != chainId) {
             return mismatch(client + " is on chain " + status.chainId() + ", but the fleet holds chain " + chainId);
         }
-        restore(ledger.missing(), chainId);
+        restore(ledger.missing(), chain(chainId));
         return switch (new FleetTree(head, ledger.blocks()).gapTo(status.head(), node)) {
             case Missing(List<BlockHeader> blocks) -> {
                 if (!hasFollowed) {
                     LOG.info("Following {} from the fleet's head {}", client, head);
                     hasFollowed = true;
                 }
-                publish(blocks, chainId);
+                publish(blocks, chain(chainId));
                 logPublished(blocks, head, status.head());
                 yield !blocks.isEmpty();
             }
@@ -112,12 +114,24 @@ public final class Follower implements AutoCloseable {
         };
     }
 
+    private ChainSpec chain(long id) {
+        return new ChainSpec(
+                id,
+                Optional.ofNullable(settings.rules())
+                        .or(() -> ChainRules.of(id))
+                        .orElseThrow(
+                                () -> new SetupException(
+                                        "the rules of chain " + id + " are unknown, and a balance"
+                                                + " that it changes outside any transaction would be wrong for good. If it changes"
+                                                + " balances only as Ethereum or the OP Stack does, give --rules ethereum or op-stack")));
+    }
+
     private void publishFirst(Status status) throws IOException, InterruptedException {
         if (status.head().height() < settings.startHeight()) {
             throw new NodeException(client + " has not reached the start block " + settings.startHeight());
         }
         BlockHeader first = node.header(settings.startHeight());
-        Block block = node.read(first.hash(), status.chainId(), startState.at(first));
+        Block block = node.read(first.hash(), chain(status.chainId()), startState.at(first));
         LOG.info(
                 "Starting chain {} at {} with {} accounts",
                 status.chainId(),
@@ -128,10 +142,10 @@ public final class Follower implements AutoCloseable {
     }
 
     /** Reads all before it posts any, so that a new branch replaces the old at once and shared payments stay visible. */
-    private void publish(List<BlockHeader> headers, long chainId) throws IOException, InterruptedException {
+    private void publish(List<BlockHeader> headers, ChainSpec chain) throws IOException, InterruptedException {
         List<Block> blocks = new ArrayList<>();
         for (BlockHeader header : headers) {
-            blocks.add(node.read(header.hash(), chainId));
+            blocks.add(node.read(header.hash(), chain));
         }
         for (Block block : blocks) {
             feed.publish(block);
@@ -139,10 +153,10 @@ public final class Follower implements AutoCloseable {
     }
 
     /** A feed that lost its disk may have held the only copy of a block that is not yet the tip. */
-    private void restore(List<Hash> missing, long chainId) throws InterruptedException {
+    private void restore(List<Hash> missing, ChainSpec chain) throws InterruptedException {
         try {
             for (Hash hash : missing) {
-                feed.publish(node.read(hash, chainId));
+                feed.publish(node.read(hash, chain));
                 LOG.info("Posted {} again, which the feed had lost", hash.abbreviated());
             }
         } catch (NodeException | IOException e) {

@@ -47,6 +47,8 @@ final class NodeClient implements AutoCloseable {
     private static final JsonMapper JSON = new JsonMapper(JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(MAX_REPLY_BYTES)
+                    // A call trace nests twice for each of up to 1,024 calls.
+                    .maxNestingDepth(2_100)
                     .build())
             .build());
 

@@ -2,6 +2,7 @@ package tipfleet.ingest.follow;
 
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
+import java.util.List;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.BigIntegers;
 
@@ -21,9 +22,17 @@ final class Rlp {
         return bytes(value.signum() == 0 ? new byte[0] : BigIntegers.asUnsignedByteArray(value));
     }
 
+    static byte[] number(long value) {
+        return number(BigInteger.valueOf(value));
+    }
+
     /** A list of items that are already encoded. */
     static byte[] list(byte[]... items) {
         return prefixed(LIST, Arrays.concatenate(items));
+    }
+
+    static byte[] list(List<byte[]> items) {
+        return list(items.toArray(byte[][]::new));
     }
 
     private static byte[] prefixed(int kind, byte[] payload) {

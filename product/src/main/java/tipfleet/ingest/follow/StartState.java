@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.follow.NodeClient.UnknownMethodException;
@@ -101,13 +102,13 @@ final class StartState {
             throw new SetupException("cannot use anvil's state dump: " + e.getMessage(), e);
         }
         // While it mines the next block, anvil answers from that one. Two reads, a while apart, must agree.
-        List<Account> accounts = node.accounts(addresses, block.hash());
+        Map<Address, Account> accounts = node.accounts(addresses, block.hash());
         Thread.sleep(LONGER_THAN_MINING);
         if (!accounts.equals(node.accounts(addresses, block.hash()))) {
             throw new NodeException("anvil's state at " + block + " changed while it was being read");
         }
         // Without those made later, the first block is the same whenever it is read.
-        return accounts.stream()
+        return accounts.values().stream()
                 .filter(account -> !account.equals(Account.unknown(account.address())))
                 .toList();
     }

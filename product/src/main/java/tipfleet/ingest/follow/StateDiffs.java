@@ -1,47 +1,49 @@
 package tipfleet.ingest.follow;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
-import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Amount;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Reads the prestate tracer's differences, the only place where internal transfers, self-destructs and delegations
- * show. {@code pre} has each changed account less its zero fields, and {@code post} only the fields that changed.
+ * What the prestate tracer says of a block. For each transaction, {@code pre} has the changed accounts less their zero
+ * fields, and {@code post} has only the fields that changed.
+ *
+ * @param nonces each account that it names, with the nonce that the last transaction left it
+ * @param nonceChanged those whose nonce some transaction changed
  */
-final class StateDiffs {
-    private StateDiffs() {}
-
-    /** Each account that the transactions changed, as the last of them left it. */
-    static SortedMap<Address, Account> replay(List<JsonNode> diffs) {
-        SortedMap<Address, Account> accounts = new TreeMap<>();
+record StateDiffs(Map<Address, Long> nonces, Set<Address> nonceChanged) {
+    static StateDiffs of(List<JsonNode> diffs) {
+        StateDiffs all = new StateDiffs(new HashMap<>(), new HashSet<>());
         for (JsonNode diff : diffs) {
             JsonNode pre = diff.path("pre");
             JsonNode post = diff.path("post");
-            // Every transaction raises its sender's nonce, so no difference at all means that diffMode was ignored.
-            if (!pre.isObject() || post.isEmpty()) {
+            if (!pre.isObject() || !post.isObject()) {
                 throw new NodeException("the node's prestateTracer gave no differences");
             }
             Stream.concat(pre.propertyNames().stream(), post.propertyNames().stream())
-                    .forEach(name -> {
-                        Account zero = Account.unknown(Fields.parse(name, "address", Address::parse));
-                        boolean destroyed = !post.has(name);
-                        accounts.put(
-                                zero.address(), destroyed ? zero : with(with(zero, pre.path(name)), post.path(name)));
-                    });
+                    .forEach(name ->
+                            all.add(Fields.parse(name, "address", Address::parse), pre.path(name), post.path(name)));
         }
-        return accounts;
+        return all;
     }
 
-    private static Account with(Account account, JsonNode fields) {
-        JsonNode nonce = fields.path("nonce");
-        return new Account(
-                account.address(),
-                fields.hasNonNull("balance") ? Amount.of(Fields.quantity(fields, "balance")) : account.balance(),
-                nonce.isString() ? Fields.number(fields, "nonce") : nonce.longValue(account.nonce()));
+    private void add(Address address, JsonNode pre, JsonNode post) {
+        long before = nonce(pre, 0);
+        boolean destroyed = post.isMissingNode();
+        long after = destroyed ? 0 : nonce(post, before);
+        nonces.put(address, after);
+        if (after != before) {
+            nonceChanged.add(address);
+        }
+    }
+
+    private static long nonce(JsonNode account, long otherwise) {
+        JsonNode nonce = account.path("nonce");
+        return nonce.isString() ? Fields.number(account, "nonce") : nonce.longValue(otherwise);
     }
 }

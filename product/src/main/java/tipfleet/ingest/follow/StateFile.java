@@ -97,7 +97,7 @@ record StateFile(List<Account> accounts, Hash root) {
             byte[] storageRoot = json.has("root") ? bytes(json, "root") : storageRoot(json.path("storage"));
             byte[] codeHash = json.has("codeHash") ? bytes(json, "codeHash") : Keccak.hash(bytes(json, "code"));
             trie.put(
-                    address.toBytes(),
+                    Keccak.hash(address.toBytes()),
                     Rlp.list(Rlp.number(nonce), Rlp.number(balance), Rlp.bytes(storageRoot), Rlp.bytes(codeHash)));
             return new Account(address, Amount.of(balance), nonce.longValueExact());
         }
@@ -108,7 +108,9 @@ record StateFile(List<Account> accounts, Hash root) {
         for (Map.Entry<String, JsonNode> slot : storage.properties()) {
             BigInteger value = word(slot.getValue().stringValue("?"));
             if (value.signum() != 0) {
-                trie.put(BigIntegers.asUnsignedByteArray(Hash.BYTES, word(slot.getKey())), Rlp.number(value));
+                trie.put(
+                        Keccak.hash(BigIntegers.asUnsignedByteArray(Hash.BYTES, word(slot.getKey()))),
+                        Rlp.number(value));
             }
         }
         return trie.hash().toBytes();

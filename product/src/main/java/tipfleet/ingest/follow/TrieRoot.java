@@ -7,18 +7,26 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.ethereum.Keccak;
 
 /**
- * The root hash of a Merkle Patricia trie whose keys are hashed, as in Ethereum's state and storage (Yellow Paper,
- * appendix D). No trie is built: sorted, the keys under any node are a run of the list.
+ * The root hash of a Merkle Patricia trie (Yellow Paper, appendix D). No trie is built: sorted, the keys under any node
+ * are a run of the list.
  */
 final class TrieRoot {
-    private static final int NIBBLES = 2 * Hash.BYTES;
     private static final byte[] NO_NODE = Rlp.bytes(new byte[0]);
 
     private final List<Leaf> leaves = new ArrayList<>();
 
-    /** Each key may be put once. */
+    /** The root that a header gives for its transactions, receipts or withdrawals, whose keys are their places. */
+    static Hash ofList(List<byte[]> items) {
+        TrieRoot trie = new TrieRoot();
+        for (int i = 0; i < items.size(); i++) {
+            trie.put(Rlp.number(i), items.get(i));
+        }
+        return trie.hash();
+    }
+
+    /** No key may begin with another, which holds for hashes and for encoded numbers. */
     void put(byte[] key, byte[] value) {
-        leaves.add(new Leaf(Keccak.hash(key), value));
+        leaves.add(new Leaf(key, value));
     }
 
     Hash hash() {
@@ -33,14 +41,14 @@ final class TrieRoot {
         }
         Leaf first = run.getFirst();
         int shared = depth;
-        while (shared < NIBBLES && first.nibble(shared) == run.getLast().nibble(shared)) {
+        while (shared < first.nibbles() && first.nibble(shared) == run.getLast().nibble(shared)) {
             shared++;
         }
-        if (shared == NIBBLES) {
+        if (shared == first.nibbles()) {
             if (run.size() > 1) {
                 throw new IllegalArgumentException("an account or storage slot is listed twice");
             }
-            return Rlp.list(first.packedPath(depth, NIBBLES), Rlp.bytes(first.value));
+            return Rlp.list(first.packedPath(depth, shared), Rlp.bytes(first.value));
         }
         if (shared > depth) {
             return Rlp.list(first.packedPath(depth, shared), reference(node(run, shared)));
@@ -55,7 +63,7 @@ final class TrieRoot {
             children[nibble] = reference(node(run.subList(start, end), depth + 1));
             start = end;
         }
-        // The place for a key that ends here, which keys of one length never do.
+        // The place for a key that ends here, which would be the beginning of another.
         children[16] = NO_NODE;
         return Rlp.list(children);
     }
@@ -73,6 +81,10 @@ final class TrieRoot {
             this.value = value;
         }
 
+        int nibbles() {
+            return 2 * path.length;
+        }
+
         int nibble(int index) {
             return (path[index / 2] >> (index % 2 == 0 ? 4 : 0)) & 0xf;
         }
@@ -81,7 +93,7 @@ final class TrieRoot {
         byte[] packedPath(int from, int to) {
             int odd = (to - from) % 2;
             byte[] packed = new byte[(to - from) / 2 + 1];
-            packed[0] = (byte) ((((to == NIBBLES ? 2 : 0) + odd) << 4) | (odd == 1 ? nibble(from) : 0));
+            packed[0] = (byte) ((((to == nibbles() ? 2 : 0) + odd) << 4) | (odd == 1 ? nibble(from) : 0));
             for (int i = 1, next = from + odd; i < packed.length; i++, next += 2) {
                 packed[i] = (byte) ((nibble(next) << 4) | nibble(next + 1));
             }

@@ -1,6 +1,8 @@
 package tipfleet.storage.ethereum;
 
+import java.util.Arrays;
 import org.bouncycastle.crypto.digests.KeccakDigest;
+import tipfleet.protocol.ledger.Address;
 
 /** Keccak-256, which differs from the JDK's SHA3-256 in its padding. */
 public final class Keccak {
@@ -12,5 +14,11 @@ public final class Keccak {
         byte[] hash = new byte[digest.getDigestSize()];
         digest.doFinal(hash, 0);
         return hash;
+    }
+
+    /** The last 20 bytes of the hash, which is how accounts and contracts get their addresses. */
+    public static Address address(byte[] bytes) {
+        byte[] hash = hash(bytes);
+        return Address.of(Arrays.copyOfRange(hash, hash.length - Address.BYTES, hash.length));
     }
 }

@@ -5,148 +5,271 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import static tipfleet.ingest.follow.ScriptedServer.json;
 
+import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.ingest.follow.EthereumNode.ChainSpec;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.SetupException;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.storage.ethereum.BlockExtras;
+import tipfleet.storage.ethereum.Keccak;
+import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/** What anvil cannot show: withdrawals, uncles, blobs, old receipts and replies that contradict each other. */
+/** What anvil cannot show: withdrawals, uncles, rewards, blobs and old receipts. {@code LyingNodeIT} has the rest. */
 class EthereumNodeTest {
-    private static final Hash BLOCK = hash(1);
+    private static final long ETHER = 1_000_000_000_000_000_000L;
+    private static final long FEE = 10 * 3 + 131_072 * 5;
+    private static final byte[] WITHDRAWAL =
+            Rlp.list(Rlp.number(0), Rlp.number(0), Rlp.bytes(address(6).toBytes()), Rlp.number(7));
+    private static final String NO_LOGS = Hex.format(new byte[256]);
 
-    /** Results by method or tracer. {@code #n} stands for a hash and {@code @n} for an address. */
-    private final Map<String, String> results = new HashMap<>();
+    /** Here and below, {@code #n} stands for a hash and {@code @n} for an address. */
+    private final ObjectNode transaction = object("""
+        {'type':'0x3','chainId':'0x5','nonce':'0x0','maxPriorityFeePerGas':'0x1','maxFeePerGas':'0x9','gas':'0xa',
+         'from':'@1','to':'@2','value':'0x64','input':'0xab','accessList':[],'maxFeePerBlobGas':'0x9',
+         'blobVersionedHashes':['#8'],'v':'0x1','r':'0x01','s':'0x2'}
+        """);
+
+    private final ObjectNode receipt =
+            object("{'status':'0x1','cumulativeGasUsed':'0xa','logs':[],'blobGasPrice':'0x5'}");
+    private final ObjectNode uncle = header("'number':'0x7','miner':'@5'");
+    private final ObjectNode block = header("""
+        'number':'0x9','miner':'@4','baseFeePerGas':'0x2',
+        'withdrawals':[{'index':'0x0','validatorIndex':'0x0','address':'@6','amount':'0x7'}]
+        """);
+    private final ObjectNode topCall =
+            object("{'from':'@1','calls':[{'type':'CALL','from':'@2','to':'@3','value':'0x4'}]}");
+    private final ObjectNode diff = object("{'pre':{'@1':{}},'post':{'@1':{'nonce':1}}}");
+
+    /** Beforehand, only the sender has anything: one ether. */
+    private final Map<Integer, Long> balances = new HashMap<>(Map.of(
+            1,
+            ETHER - 100 - FEE,
+            2,
+            96L,
+            3,
+            4L,
+            4,
+            10 + 3 * ETHER + 3 * ETHER / 32,
+            5,
+            3 * ETHER / 8 * 6,
+            6,
+            7_000_000_000L));
 
     @AutoClose
-    private final ScriptedServer server = new ScriptedServer((method, params) -> switch (method) {
-        // An account's balance is its number, but only at the block's hash.
-        case "eth_getBalance", "eth_getTransactionCount" ->
-            params.at("/1/blockHash").stringValue("").equals(BLOCK.toString())
-                    ? JSON.valueToTree("0x" + params.get(0).stringValue().charAt(41))
-                    : JSON.nullNode();
-        default -> json(expand(results.get(params.at("/1/tracer").stringValue(method))));
-    });
+    private final ScriptedServer server = new ScriptedServer(this::answer);
 
     @AutoClose
     private final NodeClient client = new NodeClient(server.url(), 100);
 
-    private final EthereumNode node = new EthereumNode(client);
-
     EthereumNodeTest() throws Exception {}
 
-    @BeforeEach
-    void describeOneBlock() {
-        String block = """
-            {'number':'0x9','hash':'#1','parentHash':'#0','timestamp':'0x10','miner':'@4','uncles':['#5'],
-             'withdrawals':[{'address':'@6','amount':'0x1'}],
-             'transactions':[{'hash':'#7','from':'@1','to':'@2','value':'0x64','nonce':'0x0','input':'0xab'}]}
-            """;
-        results.put("eth_getBlockByHash", block);
-        results.put("eth_getBlockByNumber", block);
-        results.put("eth_getUncleByBlockHashAndIndex", "{'miner':'@5'}");
-        results.put("eth_getBlockReceipts", """
-            [{'blockHash':'#1','transactionHash':'#7','status':'0x1','logs':[],
-              'gasUsed':'0xa','effectiveGasPrice':'0x3','blobGasUsed':'0x2','blobGasPrice':'0x5'}]
-            """);
-        results.put("prestateTracer", """
-            [{'txHash':'#7','result':{'pre':{'@0':{'balance':'0x9'},'@1':{'balance':'0x1'},'@2':{'nonce':2}},
-                                      'post':{'@1':{'nonce':1},'@2':{'balance':'0x2'},'@3':{'balance':'0x3','nonce':3}}}}]
-            """);
+    @Test
+    void everyoneWhoWasPaidIsPublishedThoughThePrestateTracerNamesOnlyTheSender() throws Exception {
+        assertThat(read(seal()).accounts())
+                .containsExactlyInAnyOrderElementsOf(balances.entrySet().stream()
+                        .map(entry -> new Account(
+                                address(entry.getKey()), Amount.of(entry.getValue()), entry.getKey() == 1 ? 1 : 0))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3", "4", "5", "6"})
+    void aBalanceThatIsOneWeiOutGivesNoBlock(int account) {
+        balances.merge(account, 1L, Long::sum);
+
+        assertThatThrownBy(() -> read(seal()))
+                .hasMessageContainingAll("does not explain", address(account).toString());
     }
 
     @Test
-    void everyoneWhoWasPaidIsReadAtTheBlocksHash() throws Exception {
-        Block block = node.read(BLOCK, 5);
+    void aNonceFromTheNextBlockIsNotBelieved() {
+        Hash hash = seal();
+        AtomicInteger lies = new AtomicInteger(2);
+        server.script = (method, params) -> method.equals("eth_getTransactionCount")
+                        && answer(method, params).equals(json("'0x1'"))
+                        && lies.getAndDecrement() > 0
+                ? json("'0x2'")
+                : answer(method, params);
 
-        assertThat(block.accounts())
-                .map(Account::balance)
-                .map(Amount::digits)
-                .containsExactly("0", "1", "2", "3", "4", "5", "6");
-    }
-
-    @Test
-    void aBalanceFromTheNextBlockIsNotBelieved() throws Exception {
-        Block truth = node.read(BLOCK, 5);
-        var honest = server.script;
-        AtomicInteger lies = new AtomicInteger(6);
-        server.script = (method, params) -> method.equals("eth_getBalance") && lies.getAndDecrement() > 0
-                ? json("'0xbad'")
-                : honest.apply(method, params);
-
-        assertThat(node.read(BLOCK, 5)).isEqualTo(truth);
+        assertThatThrownBy(() -> read(hash)).hasMessageContaining("changed while it was being read");
     }
 
     @Test
     void theNodesStateOutlastsATracerThatDisagrees() throws Exception {
-        Block truth = node.read(BLOCK, 5);
-        change("prestateTracer", "'0x3'", "'0xbad'");
+        Block truth = read(seal());
+        diff.findParent("nonce").put("nonce", 9);
 
-        assertThat(node.read(BLOCK, 5)).isEqualTo(truth);
+        assertThat(read(truth.hash())).isEqualTo(truth);
+    }
+
+    @Test
+    void theSizeIsThatOfTheEncodedBlock() throws Exception {
+        Hash hash = seal();
+        byte[] encoded =
+                Rlp.list(seal(block), Rlp.list(Rlp.bytes(envelope())), Rlp.list(seal(uncle)), Rlp.list(WITHDRAWAL));
+
+        assertThat(Fields.number(BlockExtras.read(read(hash).ethereum()).header(), "size"))
+                .isEqualTo(encoded.length);
     }
 
     @Test
     void theFeeIncludesBlobGas() throws Exception {
-        assertThat(node.read(BLOCK, 5).transactions().getFirst().fee()).isEqualTo(Amount.of(10 * 3 + 2 * 5));
+        assertThat(read(seal()).transactions().getFirst().fee()).isEqualTo(Amount.of(FEE));
     }
 
     @Test
     void aReceiptWithoutAStatusTakesItFromTheTrace() throws Exception {
-        change("eth_getBlockReceipts", "'status':'0x1'", "'root':'#9'");
-        results.put("callTracer", "[{'txHash':'#7','result':{'error':'out of gas'}}]");
+        receipt.put("root", expand("#9")).remove("status");
+        topCall.put("error", "out of gas");
+        balances.putAll(Map.of(1, ETHER - FEE, 2, 0L, 3, 0L));
 
-        assertThat(node.read(BLOCK, 5).transactions().getFirst().succeeded()).isFalse();
+        assertThat(read(seal()).transactions().getFirst().succeeded()).isFalse();
+    }
+
+    @Test
+    void callsMayNestAsDeeplyAsTheChainAllows() throws Exception {
+        Block truth = read(seal());
+        for (int depth = 1; depth < 1_024; depth++) {
+            ObjectNode outer = object("{'type':'DELEGATECALL','value':'0x64'}").set("calls", topCall.path("calls"));
+            topCall.putArray("calls").add(outer);
+        }
+
+        assertThat(read(truth.hash())).isEqualTo(truth);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            eth_getBlockByHash   | 'hash':'#1'      | 'hash':'#2'      | another block
-            eth_getBlockByHash   | 'value':'0x64'   | 'value':100      | has no value
-            eth_getBlockReceipts | 'blockHash':'#1' | 'blockHash':'#2' | receipts of another block
-            eth_getBlockReceipts | #7               | #8               | receipts do not match
-            prestateTracer       | #7               | #8               | traces do not match
-            prestateTracer       | 'result'         | 'error'          | could not trace
-            prestateTracer       | 'post'           | 'other'          | no differences
-            eth_getBlockByNumber | 'hash':'#1'      | 'hash':'#2'      | abandoned
+            eth_getBlockByHash              | 'hash':'0x      | 'hash':'#2','was':'0x | another block
+            eth_getBlockByHash              | 'value':'0x64'  | 'value':100           | has no value
+            eth_getBlockByHash              | 'amount':'0x7'  | 'amount':'0x8'        | withdrawalsRoot
+            eth_getBlockByHash              | 'uncles':[      | 'other':[             | sha3Uncles
+            eth_getBlockByHash              | 'type':'0x3'    | 'type':'0x6a'         | the ethereum rules do not have
+            eth_getBlockByHash              | 'withdrawalsRoot' | 'blockAccessListHash' | rules, that this release does not know
+            eth_getUncleByBlockHashAndIndex | @5              | @6                    | does not give that hash
+            eth_getBlockReceipts            | 'transactionHash':'0x | 'transactionHash':'#8','was':'0x | receipts do not match
+            eth_getBlockReceipts            | 'blobGasPrice':'0x5' | 'blobGasPrice':'0x4' | does not explain
+            debug_traceBlockByHash          | 'txHash':'0x    | 'txHash':'#8','was':'0x | traces do not match
+            debug_traceBlockByHash          | 'result'        | 'error'               | could not trace
+            debug_traceBlockByHash          | 'post'          | 'other'               | no differences
+            eth_getBlockByNumber            | 'hash':'0x      | 'hash':'#2','was':'0x | abandoned
             """)
     void repliesThatDoNotFitTogetherGiveNoBlock(String reply, String part, String replacement, String message) {
-        change(reply, part, replacement);
+        Hash hash = seal();
+        server.script = (method, params) -> method.equals(reply)
+                ? json(answer(method, params).toString().replace('"', '\'').replace(expand(part), expand(replacement)))
+                : answer(method, params);
 
-        assertThatThrownBy(() -> node.read(BLOCK, 5))
-                .isInstanceOf(NodeException.class)
-                .hasMessageContaining(message);
+        assertThatThrownBy(() -> read(hash)).isInstanceOf(NodeException.class).hasMessageContaining(message);
     }
 
     @Test
     void theDaoForkIsNotPassedWithWrongBalances() {
-        change("eth_getBlockByHash", "'0x9'", "'0x1d4c00'");
+        block.put("number", "0x1d4c00");
 
-        assertThatThrownBy(() -> node.read(BLOCK, 1))
-                .isInstanceOf(SetupException.class)
+        assertThatThrownBy(() -> new EthereumNode(client).read(seal(), new ChainSpec(1, ChainRules.ETHEREUM)))
                 .hasMessageContaining("state dump");
     }
 
-    private void change(String reply, String part, String replacement) {
-        results.put(reply, results.get(reply).replace(part, replacement));
+    private Block read(Hash hash) throws InterruptedException {
+        return new EthereumNode(client).read(hash, new ChainSpec(5, ChainRules.ETHEREUM));
     }
 
-    private static Hash hash(int number) {
-        return new Hash(0, 0, 0, number);
+    private JsonNode answer(String method, JsonNode params) {
+        boolean after = params.at("/1/blockHash").equals(block.path("hash"));
+        int account =
+                params.get(0).stringValue().charAt(params.get(0).stringValue().length() - 1) - '0';
+        return switch (params.at("/1/tracer").stringValue(method)) {
+            case "eth_getBalance" ->
+                JSON.valueToTree(Quantity.format(after ? balances.get(account) : account == 1 ? ETHER : 0));
+            case "eth_getTransactionCount" -> JSON.valueToTree(after && account == 1 ? "0x1" : "0x0");
+            case "eth_getUncleByBlockHashAndIndex" -> uncle;
+            case "eth_getBlockReceipts" -> JSON.createArrayNode().add(receipt);
+            case "callTracer" -> trace(topCall);
+            case "prestateTracer" -> trace(diff);
+            default -> block;
+        };
+    }
+
+    private JsonNode trace(JsonNode result) {
+        return JSON.createArrayNode()
+                .add(JSON.createObjectNode()
+                        .set("txHash", transaction.path("hash"))
+                        .set("result", result));
+    }
+
+    /** Gives the block the roots and hashes that a miner would. */
+    private Hash seal() {
+        byte[] envelope = envelope();
+        transaction.put("hash", Hex.format(Keccak.hash(envelope)));
+        receipt.set("transactionHash", transaction.path("hash"));
+        byte[] outcome = receipt.has("status") ? Rlp.number(1) : Rlp.bytes(Fields.bytes(receipt, "root"));
+        byte[] receiptEnvelope =
+                TransactionType.BLOB.envelope(Rlp.list(outcome, Rlp.number(10), Rlp.bytes(new byte[256]), Rlp.list()));
+
+        block.put("sha3Uncles", Hex.format(Keccak.hash(Rlp.list(seal(uncle)))))
+                .put("transactionsRoot", TrieRoot.ofList(List.of(envelope)).toString())
+                .put("receiptsRoot", TrieRoot.ofList(List.of(receiptEnvelope)).toString())
+                .put("withdrawalsRoot", TrieRoot.ofList(List.of(WITHDRAWAL)).toString());
+        block.putArray("uncles").add(uncle.path("hash"));
+        block.putArray("transactions").add(transaction);
+        return Hash.of(Keccak.hash(seal(block)));
+    }
+
+    private byte[] envelope() {
+        JsonNode signed = transaction.deepCopy().put("yParity", "0x1");
+        return TransactionType.BLOB.envelope(
+                TransactionType.BLOB.encoding().read(signed, "").rlp());
+    }
+
+    private static byte[] seal(ObjectNode header) {
+        String numbers = "difficulty number gasLimit gasUsed timestamp baseFeePerGas";
+        String order = "parentHash sha3Uncles miner stateRoot transactionsRoot receiptsRoot logsBloom difficulty number"
+                + " gasLimit gasUsed timestamp extraData mixHash nonce baseFeePerGas withdrawalsRoot";
+        byte[] rlp = Rlp.list(List.of(order.split(" ")).stream()
+                .filter(header::has)
+                .map(name -> numbers.contains(name)
+                        ? Rlp.number(
+                                new BigInteger(header.get(name).stringValue().substring(2), 16))
+                        : Rlp.bytes(Fields.bytes(header, name)))
+                .toList());
+        header.put("hash", Hex.format(Keccak.hash(rlp)));
+        return rlp;
+    }
+
+    private static ObjectNode header(String members) {
+        return object("""
+            {'parentHash':'#0','sha3Uncles':'#0','stateRoot':'#0','transactionsRoot':'#0','receiptsRoot':'#0',
+             'logsBloom':'%s','difficulty':'0x2','gasLimit':'0xff','gasUsed':'0xa','timestamp':'0x10',
+             'extraData':'0x','mixHash':'#0','nonce':'0x0000000000000001',%s}
+            """.formatted(NO_LOGS, members));
+    }
+
+    private static ObjectNode object(String text) {
+        return json(expand(text)).asObject();
+    }
+
+    private static Address address(int number) {
+        return new Address(0, 0, number);
     }
 
     private static String expand(String json) {
         String expanded = json;
         for (int i = 0; i < 10; i++) {
-            expanded = expanded.replace("#" + i, hash(i).toString()).replace("@" + i, new Address(0, 0, i).toString());
+            expanded = expanded.replace("#" + i, new Hash(0, 0, 0, i).toString())
+                    .replace("@" + i, address(i).toString());
         }
         return expanded;
     }

@@ -6,15 +6,21 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A JSON-RPC server on loopback whose answers the test decides. It answers a batch in reverse, as servers may. */
 final class ScriptedServer implements AutoCloseable {
-    static final JsonMapper JSON = JsonMapper.shared();
+    static final JsonMapper JSON = new JsonMapper(JsonFactory.builder()
+            .streamWriteConstraints(
+                    StreamWriteConstraints.builder().maxNestingDepth(3_000).build())
+            .build());
 
     /** Thrown by a script to answer a call with an error. */
     static final class RpcError extends RuntimeException {
@@ -40,6 +46,7 @@ final class ScriptedServer implements AutoCloseable {
     ScriptedServer(BiFunction<String, JsonNode, JsonNode> script) throws IOException {
         this.script = script;
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/", this::handle);
         server.start();
     }

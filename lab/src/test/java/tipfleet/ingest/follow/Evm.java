@@ -1,0 +1,47 @@
+package tipfleet.ingest.follow;
+
+import tipfleet.protocol.ledger.Address;
+
+/** Pieces of contract code, in hex, that can be put one after another. */
+final class Evm {
+    /** CREATE a second contract with the call's value. */
+    static final String CREATE_CHILD = "60008034f050";
+
+    static final String REVERT = "600080fd";
+
+    /** SELFDESTRUCT in its own favour. */
+    static final String DESTROY_SELF = "30ff";
+
+    private static final String PUSH_TRANSFER_EVENT =
+            "7fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
+
+    private Evm() {}
+
+    /** CALL with the call's value, and carry on if that fails. */
+    static String pay(Address payee) {
+        return "600080808034" + push(payee) + "5af150";
+    }
+
+    static String selfDestruct(Address heir) {
+        return push(heir) + "ff";
+    }
+
+    /** LOG1 and LOG2 with the address as a topic. */
+    static String log(Address topic) {
+        return push(topic) + "8060206000a1600160006000a2";
+    }
+
+    /** ERC-20's event, from the caller. */
+    static String logTransfer(Address payee, int amount) {
+        return "63%08x600052".formatted(amount) + push(payee) + "33" + PUSH_TRANSFER_EVENT + "60206000a3";
+    }
+
+    /** ERC-721's event of the same name. */
+    static String logNftTransfer(Address payee) {
+        return "6007" + push(payee) + "33" + PUSH_TRANSFER_EVENT + "60006000a4";
+    }
+
+    private static String push(Address address) {
+        return "73" + address.toString().substring(2);
+    }
+}

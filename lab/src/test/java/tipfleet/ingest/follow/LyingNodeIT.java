@@ -1,0 +1,320 @@
+package tipfleet.ingest.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tipfleet.ingest.follow.ScriptedServer.JSON;
+import static tipfleet.ingest.follow.ScriptedServer.json;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.ingest.follow.EthereumNode.ChainSpec;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
+import tools.jackson.databind.JsonNode;
+
+/** Blocks that anvil mined, read through a proxy that has the faults of real nodes. */
+@Tag("tools")
+class LyingNodeIT {
+    private static final Address PAYEE = new Address(0, 0, 0xabcd);
+    private static final Address L1_FEE_VAULT = Address.parse("0x420000000000000000000000000000000000001a");
+
+    /** It signed {@link #AUTHORIZATION}, with the private key 0x0707...07. */
+    private static final Address AUTHORITY = Address.parse("0x4a62316623ad457F02cDC5D997deD67a383EC569");
+
+    private static final JsonNode AUTHORIZATION = json("""
+        {'chainId':'0x0','address':'0x00000000000000000000000000000000000000cc','nonce':'0x0','yParity':'0x0',
+         'r':'0x1807225814086a8f51ae3ff8058e1ca91fcc7616d390e512721788472347b69',
+         's':'0x3806bdab1e1bad0d90288d34357063ddf9091d1607a040e2c95e999038970754'}
+        """);
+
+    @TempDir
+    private Path folder;
+
+    @AutoClose
+    private Anvil anvil;
+
+    @AutoClose
+    private ScriptedServer proxy;
+
+    @AutoClose
+    private NodeClient client;
+
+    private ChainRules rules = ChainRules.ETHEREUM;
+
+    @Test
+    void aReceiptThatLostItsLogsGivesNoBlock() throws Exception {
+        start();
+        anvil.create(Evm.logTransfer(PAYEE, 5));
+        anvil.mine();
+        change("eth_getBlockReceipts", receipts -> receipts.get(0).asObject().putArray("logs"));
+
+        assertThatThrownBy(this::readHead).hasMessageContaining("receipts or logs");
+    }
+
+    @Test
+    void noSingleWrongValueOrMissingItemInAnyReplyIsBelieved() throws Exception {
+        start();
+        anvil.create(Evm.pay(PAYEE) + Evm.logTransfer(PAYEE, 5));
+        anvil.send(Map.of("to", PAYEE.toString(), "value", "0x3", "gasPrice", "0x77359400"));
+        delegate();
+        anvil.mine();
+        Map<List<Object>, JsonNode> replies = new LinkedHashMap<>();
+        proxy.script = (method, params) ->
+                replies.computeIfAbsent(List.of(method, params), call -> anvil.answer(method, params));
+        Block truth = readHead();
+
+        Map<Address, Account> state = anvil.state(truth.hash());
+        int refused = 0;
+        for (var reply : new LinkedHashMap<>(replies).entrySet()) {
+            for (JsonNode lie : lies(reply.getValue())) {
+                AtomicBoolean told = new AtomicBoolean();
+                proxy.script = (method, params) -> reply.getKey().equals(List.of(method, params))
+                                && !told.getAndSet(true)
+                        ? lie
+                        : replies.computeIfAbsent(List.of(method, params), call -> anvil.answer(method, params));
+                try {
+                    Block block = read(truth.hash());
+                    assertThat(block.transactions()).as("%s", lie).isEqualTo(truth.transactions());
+                    assertThat(block.ethereum()).as("%s", lie).isEqualTo(truth.ethereum());
+                    assertThat(block.header()).as("%s", lie).isEqualTo(truth.header());
+                    assertThat(block.accounts())
+                            .as("%s: %s", reply.getKey(), lie)
+                            .containsAll(truth.accounts());
+                    assertThat(state.values()).as("%s", lie).containsAll(block.accounts());
+                } catch (NodeException e) {
+                    refused++;
+                }
+            }
+        }
+        assertThat(refused).isGreaterThan(100);
+    }
+
+    @Test
+    void accountsThatThePrestateTracerLeavesOutAreFoundElsewhere() throws Exception {
+        start();
+        anvil.create(Evm.pay(PAYEE));
+        anvil.create(Evm.CREATE_CHILD);
+        anvil.create(Evm.selfDestruct(new Address(0, 0, 0xdead)));
+        delegate();
+        anvil.mine();
+        Block truth = readHead();
+        change("prestateTracer", LyingNodeIT::keepOnlyTheSender);
+
+        assertThat(readHead()).isEqualTo(truth);
+        assertThat(truth.accounts())
+                .contains(new Account(PAYEE, Amount.of(Anvil.VALUE), 0), new Account(AUTHORITY, Amount.ZERO, 1));
+    }
+
+    @Test
+    void aPaymentThatBothTracersLoseIsNoticed() throws Exception {
+        start();
+        anvil.create(Evm.pay(PAYEE));
+        anvil.mine();
+        change("debug_traceBlockByHash", traces -> {
+            traces.findParents("calls").forEach(call -> call.asObject().remove("calls"));
+            traces.findParents(PAYEE.toString())
+                    .forEach(state -> state.asObject().remove(PAYEE.toString()));
+        });
+
+        assertThatThrownBy(this::readHead).hasMessageContaining("does not explain the balances");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"berlin", "london", "shanghai", "cancun", "osaka"})
+    void everyBlockOfAnHonestNodeIsExplained(String hardfork) throws Exception {
+        start("--hardfork", hardfork);
+        anvil.payByGasPrice = hardfork.equals("berlin");
+        Random random = new Random(3);
+        for (int i = 0; i < 15; i++) {
+            anvil.mine(1, random);
+            assertNodeAgrees(readHead());
+        }
+        // Ether is burnt when a contract leaves it to itself, but since Cancun only if the contract is new.
+        anvil.create(Evm.DESTROY_SELF);
+        anvil.call("anvil_setCode", PAYEE.toString(), "0x" + Evm.DESTROY_SELF);
+        anvil.send(Map.of("to", PAYEE.toString(), "value", "0x5"));
+        anvil.call("anvil_setBalance", AUTHORITY.toString(), "0xffffffffffffffff");
+        anvil.call("anvil_impersonateAccount", AUTHORITY.toString());
+        anvil.send(Map.of("from", AUTHORITY.toString(), "to", AUTHORITY.toString(), "accessList", List.of()));
+        anvil.mine();
+
+        assertNodeAgrees(readHead());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSelfDestructThatRepeatsAPaymentCountsOnlyIfItHappened(boolean happened) throws Exception {
+        start();
+        Address contract = new Address(0, 0, 0xc0de);
+        String code = Evm.pay(PAYEE) + (happened ? Evm.selfDestruct(PAYEE) : Evm.DESTROY_SELF);
+        anvil.call("anvil_setCode", contract.toString(), "0x" + code);
+        anvil.call("anvil_setBalance", contract.toString(), "0x5");
+        anvil.mine();
+        anvil.send(Map.of("to", contract.toString(), "value", "0x5"));
+        anvil.mine();
+
+        Block block = readHead();
+
+        assertThat(block.transactions().getFirst().transfers()).hasSize(happened ? 2 : 1);
+        assertNodeAgrees(block);
+    }
+
+    @Test
+    void transfersAreThoseThatStood() throws Exception {
+        start();
+        anvil.create(Evm.logTransfer(PAYEE, 5) + Evm.pay(PAYEE));
+        anvil.create(Evm.logTransfer(PAYEE, 5) + Evm.pay(PAYEE) + Evm.REVERT);
+        Address reverter = new Address(0, 0, 0xbad);
+        anvil.call(
+                "anvil_setCode", reverter.toString(), "0x" + Evm.logTransfer(PAYEE, 5) + Evm.pay(PAYEE) + Evm.REVERT);
+        anvil.create(Evm.pay(reverter));
+        anvil.create(Evm.logNftTransfer(PAYEE));
+        anvil.mine();
+
+        List<Transaction> transactions = readHead().transactions();
+
+        Address contract =
+                Fields.address(anvil.call("eth_getBlockReceipts", "latest").get(0), "contractAddress");
+        assertThat(transactions).map(Transaction::succeeded).containsExactly(true, false, true, true);
+        assertThat(transactions)
+                .flatMap(Transaction::transfers)
+                .containsExactly(
+                        new Transfer(null, contract, PAYEE, Amount.of(Anvil.VALUE)),
+                        new Transfer(contract, transactions.getFirst().from(), PAYEE, Amount.of(5)));
+    }
+
+    @Test
+    void onTheOpStackTheVaultsArePaidAndTheFeeIsAllThatTheSenderLost() throws Exception {
+        start("--optimism");
+        // The parent chain's base fee; two scalars for it; and an operator's fee of 4,096 millionths a gas, plus 5.
+        Map.of("0x1", new Hash(0, 0, 0, 1 << 28), "0x3", new Hash(0, 0, 1L << 44, 0), "0x8", new Hash(0, 0, 4_096, 5))
+                .forEach((slot, value) -> anvil.call(
+                        "anvil_setStorageAt", "0x4200000000000000000000000000000000000015", slot, value.toString()));
+        anvil.send(Map.of("to", PAYEE.toString()));
+        anvil.mine();
+        BigInteger l1Fee = balance(L1_FEE_VAULT, "latest");
+        // As op-geth does, and anvil does not.
+        proxy.script = (method, params) -> {
+            JsonNode result = anvil.answer(method, params);
+            if (method.equals("eth_getBlockReceipts") && !result.get(0).has("depositNonce")) {
+                result.get(0).asObject().put("l1Fee", "0x" + l1Fee.toString(16));
+                result.get(0).asObject().put("operatorFeeScalar", "0x1000").put("operatorFeeConstant", "0x5");
+            }
+            keepOnlyTheSender(result);
+            return result;
+        };
+        assertThatThrownBy(this::readHead).hasMessageContaining("or the chain has other rules");
+
+        rules = ChainRules.OP_STACK;
+        Block block = readHead();
+
+        Address sender = block.transactions().getFirst().from();
+        assertThat(l1Fee).isPositive();
+        assertThat(block.accounts()).contains(new Account(L1_FEE_VAULT, Amount.of(l1Fee), 0));
+        assertThat(block.transactions().getFirst().fee())
+                .isEqualTo(Amount.of(balance(sender, "0x0").subtract(balance(sender, "0x1"))));
+        assertNodeAgrees(block);
+
+        anvil.send(Map.of(
+                "type",
+                "0x7e",
+                "to",
+                PAYEE.toString(),
+                "value",
+                "0x10",
+                "mint",
+                "0x100",
+                "isSystemTx",
+                false,
+                "sourceHash",
+                new Hash(1, 2, 3, 4).toString()));
+        anvil.mine();
+        assertThat(readHead().accounts()).contains(new Account(PAYEE, Amount.of(0x10), 0));
+    }
+
+    private void start(String... options) throws IOException {
+        anvil = new Anvil(folder, options);
+        proxy = new ScriptedServer(anvil::answer);
+        client = new NodeClient(proxy.url(), 100);
+    }
+
+    private void delegate() {
+        anvil.send(Map.of("to", PAYEE.toString(), "authorizationList", List.of(AUTHORIZATION)));
+    }
+
+    /** Changes every result of a method or a tracer. */
+    private void change(String source, Consumer<JsonNode> change) {
+        proxy.script = (method, params) -> {
+            JsonNode result = anvil.answer(method, params);
+            if (method.equals(source) || params.at("/1/tracer").stringValue("").equals(source)) {
+                change.accept(result);
+            }
+            return result;
+        };
+    }
+
+    private static void keepOnlyTheSender(JsonNode traces) {
+        for (String side : List.of("pre", "post")) {
+            traces.findValues(side).forEach(accounts -> accounts.asObject().retain(Anvil.SENDER));
+        }
+    }
+
+    /** Every copy of a value with one hex digit changed, or with one item of a list left out. */
+    private static List<JsonNode> lies(JsonNode value) {
+        List<JsonNode> lies = new ArrayList<>();
+        if (value.isString()) {
+            String text = value.stringValue();
+            lies.add(JSON.valueToTree(text.substring(0, text.length() - 1) + (text.endsWith("0") ? "1" : "0")));
+        }
+        value.forEachEntry((name, member) ->
+                lies(member).forEach(lie -> lies.add(value.asObject().deepCopy().set(name, lie))));
+        for (int i = 0; value.isArray() && i < value.size(); i++) {
+            for (JsonNode lie : lies(value.get(i))) {
+                lies.add(value.asArray().deepCopy());
+                lies.getLast().asArray().set(i, lie);
+            }
+            lies.add(value.asArray().deepCopy());
+            lies.getLast().asArray().remove(i);
+        }
+        return lies;
+    }
+
+    /** The block's accounts are right, and it has every one that differs from the parent's state. */
+    private void assertNodeAgrees(Block block) throws Exception {
+        Map<Address, Account> state = new HashMap<>(anvil.state(block.parent()));
+        block.accounts().forEach(account -> state.put(account.address(), account));
+        assertThat(state).containsAllEntriesOf(anvil.state(block.hash()));
+    }
+
+    private BigInteger balance(Address address, String block) {
+        return Fields.quantityOf(anvil.call("eth_getBalance", address.toString(), block), "balance");
+    }
+
+    private Block readHead() throws InterruptedException {
+        return read(Hash.parse(anvil.headHash()));
+    }
+
+    private Block read(Hash hash) throws InterruptedException {
+        return new EthereumNode(client).read(hash, new ChainSpec(31_337, rules));
+    }
+}

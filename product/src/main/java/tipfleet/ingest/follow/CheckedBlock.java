@@ -1,0 +1,195 @@
+package tipfleet.ingest.follow;
+
+import static tipfleet.ingest.follow.Encoding.bytes;
+import static tipfleet.ingest.follow.Encoding.number;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tipfleet.ingest.follow.Encoding.Encoded;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.storage.ethereum.BlockExtras;
+import tipfleet.storage.ethereum.Keccak;
+import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A block whose transactions, receipts, logs, uncles and withdrawals are those that its hash commits to. */
+final class CheckedBlock {
+    private static final Encoding WITHDRAWAL =
+            Encoding.struct(number("index"), number("validatorIndex"), bytes("address"), number("amount"));
+
+    private final BlockHeader summary;
+    private final CheckedHeader header;
+    private final List<CheckedTransaction> transactions = new ArrayList<>();
+    private final List<CheckedHeader> uncles;
+    private final List<Encoded> withdrawals;
+
+    /**
+     * @param block the result of {@code eth_getBlockByHash}, with whole transactions
+     * @throws NodeException if any part is not what the header commits to
+     */
+    CheckedBlock(JsonNode block, JsonNode receipts, List<JsonNode> uncleHeaders, ChainRules rules) {
+        summary = summary(block);
+        header = CheckedHeader.of(block);
+        List<Hash> hashes = block.path("transactions")
+                .valueStream()
+                .map(json -> Fields.hash(json, "hash"))
+                .toList();
+        requireOneEach(hashes, receipts, "receipts", "transactionHash");
+        for (int i = 0; i < hashes.size(); i++) {
+            transactions.add(new CheckedTransaction(
+                    block.path("transactions").path(i),
+                    receipts.path(i),
+                    i == 0 ? null : transactions.getLast(),
+                    header,
+                    rules));
+        }
+        uncles = uncleHeaders.stream().map(CheckedHeader::of).toList();
+        withdrawals = block.path("withdrawals")
+                .valueStream()
+                .map(json -> WITHDRAWAL.read(json, "withdrawal"))
+                .toList();
+
+        require("transactionsRoot", TrieRoot.ofList(each(CheckedTransaction::envelope)), "transactions");
+        require("receiptsRoot", TrieRoot.ofList(each(CheckedTransaction::receiptEnvelope)), "receipts or logs");
+        require("sha3Uncles", Hash.of(Keccak.hash(encodedUncles())), "uncles");
+        // The OP Stack has no withdrawals of this kind, and uses their root for something else.
+        if (!withdrawals.isEmpty() || (rules == ChainRules.ETHEREUM && hasWithdrawals())) {
+            require("withdrawalsRoot", TrieRoot.ofList(encodedWithdrawals()), "withdrawals");
+        }
+        if (!Arrays.equals(bloom(), Fields.bytes(header.json(), "logsBloom"))) {
+            throw new NodeException("the logs of " + summary + " do not give its logsBloom");
+        }
+    }
+
+    /** What the ledger keeps of any block's header, unchecked. */
+    static BlockHeader summary(JsonNode block) {
+        return new BlockHeader(
+                Fields.number(block, "number"),
+                Fields.hash(block, "hash"),
+                Fields.hash(block, "parentHash"),
+                Fields.number(block, "timestamp"),
+                Fields.array(block.path("transactions"), "transactions").size());
+    }
+
+    BlockHeader summary() {
+        return summary;
+    }
+
+    CheckedHeader header() {
+        return header;
+    }
+
+    List<CheckedTransaction> transactions() {
+        return transactions;
+    }
+
+    List<CheckedHeader> uncles() {
+        return uncles;
+    }
+
+    List<JsonNode> withdrawals() {
+        return withdrawals.stream().map(Encoded::json).toList();
+    }
+
+    /** Each transaction's result, from a reply to {@code debug_traceBlockByHash}. */
+    List<JsonNode> traceResults(JsonNode traces) {
+        requireOneEach(each(CheckedTransaction::hash), traces, "traces", "txHash");
+        List<JsonNode> results = new ArrayList<>();
+        for (JsonNode trace : traces) {
+            if (!trace.path("result").isObject()) {
+                throw new NodeException("the node could not trace " + summary + ": " + "%.300s".formatted(trace));
+            }
+            results.add(trace.path("result"));
+        }
+        return results;
+    }
+
+    List<CallTrace> calls(List<JsonNode> topCalls, CallTrace.Echoes echoes) {
+        return IntStream.range(0, transactions.size())
+                .mapToObj(i -> CallTrace.of(transactions.get(i), topCalls.get(i), echoes))
+                .toList();
+    }
+
+    /** @param calls one for each transaction */
+    Block toBlock(long chainId, List<CallTrace> calls, List<Account> accounts) {
+        List<Transaction> published = new ArrayList<>();
+        for (int i = 0; i < transactions.size(); i++) {
+            CheckedTransaction transaction = transactions.get(i);
+            published.add(transaction.toTransaction(calls.get(i).succeeded(), Transfers.of(transaction, calls.get(i))));
+        }
+        ObjectNode json = header.json().asObject().deepCopy().put("size", Quantity.format(size()));
+        ArrayNode uncleHashes = json.putArray("uncles");
+        uncles.forEach(uncle -> uncleHashes.add(uncle.hash().toString()));
+        if (hasWithdrawals()) {
+            json.putArray("withdrawals").addAll(withdrawals());
+        }
+        return new Block(
+                summary.height(),
+                summary.hash(),
+                summary.parent(),
+                summary.time(),
+                published,
+                accounts,
+                BlockExtras.of(chainId, json).toBytes());
+    }
+
+    private boolean hasWithdrawals() {
+        return header.json().has("withdrawalsRoot");
+    }
+
+    private int size() {
+        List<byte[]> parts = new ArrayList<>(
+                List.of(header.encoded().rlp(), Rlp.list(each(CheckedTransaction::inBody)), encodedUncles()));
+        if (hasWithdrawals()) {
+            parts.add(Rlp.list(encodedWithdrawals()));
+        }
+        return Rlp.list(parts).length;
+    }
+
+    private byte[] encodedUncles() {
+        return Rlp.list(uncles.stream().map(uncle -> uncle.encoded().rlp()).toList());
+    }
+
+    private List<byte[]> encodedWithdrawals() {
+        return withdrawals.stream().map(Encoded::rlp).toList();
+    }
+
+    private byte[] bloom() {
+        byte[] bits = new byte[256];
+        for (byte[] part : each(CheckedTransaction::bloom)) {
+            for (int i = 0; i < bits.length; i++) {
+                bits[i] |= part[i];
+            }
+        }
+        return bits;
+    }
+
+    private <T> List<T> each(Function<CheckedTransaction, T> part) {
+        return transactions.stream().map(part).toList();
+    }
+
+    private void require(String field, Hash computed, String what) {
+        if (!computed.equals(Fields.hash(header.json(), field))) {
+            throw new NodeException("the node's " + what + " for " + summary + " do not give its " + field);
+        }
+    }
+
+    private void requireOneEach(List<Hash> hashes, JsonNode list, String what, String hashField) {
+        List<Hash> named = Fields.array(list, what + " for " + summary)
+                .valueStream()
+                .map(item -> Fields.hash(item, hashField))
+                .toList();
+        if (!named.equals(hashes)) {
+            throw new NodeException("the node's " + what + " do not match the transactions of " + summary);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package tipfleet.ingest.follow;
+
+import static tipfleet.ingest.follow.Encoding.bytes;
+import static tipfleet.ingest.follow.Encoding.number;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.Stream;
+import tipfleet.ingest.follow.Encoding.Encoded;
+import tipfleet.ingest.follow.Encoding.Member;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.ethereum.Keccak;
+import tools.jackson.databind.JsonNode;
+
+/** A header whose fields give its hash. Everything else that a node says about the block is held against these. */
+record CheckedHeader(Hash hash, Encoded encoded) {
+    private static final List<Member> ORIGINAL = List.of(
+            bytes("parentHash"),
+            bytes("sha3Uncles"),
+            bytes("miner"),
+            bytes("stateRoot"),
+            bytes("transactionsRoot"),
+            bytes("receiptsRoot"),
+            bytes("logsBloom"),
+            number("difficulty"),
+            number("number"),
+            number("gasLimit"),
+            number("gasUsed"),
+            number("timestamp"),
+            bytes("extraData"),
+            bytes("mixHash"),
+            bytes("nonce"));
+
+    /** London, Shanghai, Cancun and Prague each added some. A later fork's fields come with rules that we lack. */
+    private static final List<Member> ADDED = List.of(
+            number("baseFeePerGas"),
+            bytes("withdrawalsRoot"),
+            number("blobGasUsed"),
+            number("excessBlobGas"),
+            bytes("parentBeaconBlockRoot"),
+            bytes("requestsHash"));
+
+    static CheckedHeader of(JsonNode block) {
+        Hash hash = Fields.hash(block, "hash");
+        Stream<Member> added = ADDED.stream().filter(member -> block.hasNonNull(member.name()));
+        Encoded encoded = Encoding.struct(
+                        Stream.concat(ORIGINAL.stream(), added).toList())
+                .read(block, "header");
+        if (!Hash.of(Keccak.hash(encoded.rlp())).equals(hash)) {
+            throw new NodeException("the header of " + hash + " does not give that hash: the reply is damaged, or the"
+                    + " chain has header fields, and so rules, that this release does not know");
+        }
+        return new CheckedHeader(hash, encoded);
+    }
+
+    JsonNode json() {
+        return encoded.json();
+    }
+
+    long height() {
+        return Fields.number(json(), "number");
+    }
+
+    Address miner() {
+        return Fields.address(json(), "miner");
+    }
+
+    BigInteger baseFee() {
+        return Fields.quantityOrZero(json(), "baseFeePerGas");
+    }
+
+    boolean isProofOfWork() {
+        return Fields.quantity(json(), "difficulty").signum() != 0;
+    }
+
+    /** Since Cancun, SELFDESTRUCT deletes only a contract that the same transaction created (EIP-6780). */
+    boolean keepsOldContracts() {
+        return json().has("excessBlobGas");
+    }
+}

@@ -1,0 +1,248 @@
+package tipfleet.ingest.follow;
+
+import static tipfleet.ingest.follow.Encoding.bytes;
+import static tipfleet.ingest.follow.Encoding.listOf;
+import static tipfleet.ingest.follow.Encoding.struct;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tipfleet.ingest.follow.Encoding.Encoded;
+import tipfleet.ingest.follow.Encoding.Member;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
+import tipfleet.storage.ethereum.Keccak;
+import tipfleet.storage.ethereum.Quantity;
+import tipfleet.storage.ethereum.TransactionExtras;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A transaction and its receipt, encoded for {@link CheckedBlock} to hold against the header's roots. What follows from
+ * the encoded fields, such as the gas used or a log's index, is computed here and not taken from the node. The sender
+ * and the fees' prices are in no root; {@link BalanceReplay} checks those.
+ */
+final class CheckedTransaction {
+    private static final Encoding LOGS =
+            listOf(struct(bytes("address"), new Member("topics", listOf(Encoding.BYTES)), bytes("data")));
+
+    private final TransactionType type;
+    private final ObjectNode transaction;
+    private final ObjectNode receipt = Encoding.NODES.objectNode();
+    private final byte[] envelope;
+    private final byte[] receiptEnvelope;
+    private final byte[] bloom;
+    private final TransactionFee fee;
+    private final long nextLogIndex;
+
+    /** @param previous the transaction before it in the block */
+    CheckedTransaction(
+            JsonNode json,
+            JsonNode receiptJson,
+            @Nullable CheckedTransaction previous,
+            CheckedHeader header,
+            ChainRules rules) {
+        type = type(json, rules);
+        Encoded encoded = type.encoding().read(withDefaults(json), "transaction");
+        envelope = type.envelope(encoded.rlp());
+        transaction = encoded.json().asObject();
+        Encoded logs = LOGS.read(receiptJson.path("logs"), "logs");
+        bloom = bloom(logs.json());
+        receiptEnvelope = type.envelope(encodeReceipt(receiptJson, logs));
+
+        long logIndex = previous == null ? 0 : previous.nextLogIndex;
+        for (JsonNode log : logs.json()) {
+            log.asObject().put("logIndex", Quantity.format(logIndex++));
+        }
+        nextLogIndex = logIndex;
+        long gasUsed = cumulativeGas() - (previous == null ? 0 : previous.cumulativeGas());
+        fee = TransactionFee.of(type, transaction, gasUsed, receiptJson, header.baseFee(), rules);
+        completeTransaction(json);
+        completeReceipt(receiptJson, gasUsed, rules);
+    }
+
+    Hash hash() {
+        return Fields.hash(transaction, "hash");
+    }
+
+    Address from() {
+        return Fields.address(transaction, "from");
+    }
+
+    /** The recipient, or the contract that it creates. */
+    Address target() {
+        return creates() ? Fields.address(receipt, "contractAddress") : Fields.address(transaction, "to");
+    }
+
+    boolean creates() {
+        return !transaction.hasNonNull("to");
+    }
+
+    BigInteger value() {
+        return Fields.quantity(transaction, "value");
+    }
+
+    /** What a deposit gives its sender, even if it fails. */
+    BigInteger minted() {
+        return Fields.quantityOrZero(transaction, "mint");
+    }
+
+    TransactionFee fee() {
+        return fee;
+    }
+
+    /** Whether it succeeded. Receipts from before the Byzantium fork do not say. */
+    Optional<Boolean> status() {
+        return receipt.has("status") ? Optional.of(Fields.number(receipt, "status") == 1) : Optional.empty();
+    }
+
+    JsonNode logs() {
+        return receipt.path("logs");
+    }
+
+    JsonNode authorizations() {
+        return transaction.path("authorizationList");
+    }
+
+    byte[] envelope() {
+        return envelope;
+    }
+
+    /** As it stands in a block's list of transactions. */
+    byte[] inBody() {
+        return type == TransactionType.LEGACY ? envelope : Rlp.bytes(envelope);
+    }
+
+    byte[] receiptEnvelope() {
+        return receiptEnvelope;
+    }
+
+    byte[] bloom() {
+        return bloom;
+    }
+
+    Transaction toTransaction(boolean succeeded, List<Transfer> transfers) {
+        return new Transaction(
+                hash(),
+                from(),
+                creates() ? null : target(),
+                Amount.of(value()),
+                Fields.parse(fee.total().toString(), "fee", Amount::new),
+                Fields.number(transaction, "nonce"),
+                succeeded,
+                Bytes.wrap(Fields.bytes(transaction, "input")),
+                TransactionExtras.of(transaction, receipt).toBytes(),
+                transfers);
+    }
+
+    private long cumulativeGas() {
+        return Fields.number(receipt, "cumulativeGasUsed");
+    }
+
+    private static TransactionType type(JsonNode json, ChainRules rules) {
+        long code = json.hasNonNull("type") ? Fields.number(json, "type") : 0;
+        return TransactionType.of(code)
+                .filter(rules::allows)
+                .orElseThrow(() -> new NodeException("transaction " + Fields.hash(json, "hash") + " has type "
+                        + Quantity.format(code) + ", which the " + rules + " rules do not have"));
+    }
+
+    private static JsonNode withDefaults(JsonNode json) {
+        ObjectNode whole = Encoding.NODES.objectNode().put("mint", "0x0").set("yParity", json.path("v"));
+        json.forEachEntry((name, value) -> whole.set(name, value.isNull() ? whole.path(name) : value));
+        return whole;
+    }
+
+    private byte[] encodeReceipt(JsonNode json, Encoded logs) {
+        List<byte[]> items = new ArrayList<>();
+        items.add(
+                json.hasNonNull("status") ? keep(json, "status", Encoding.NUMBER) : keep(json, "root", Encoding.BYTES));
+        items.add(keep(json, "cumulativeGasUsed", Encoding.NUMBER));
+        items.add(Rlp.bytes(bloom));
+        items.add(logs.rlp());
+        receipt.put("logsBloom", Hex.format(bloom)).set("logs", logs.json());
+        // The Canyon upgrade began to commit to both.
+        if (type == TransactionType.DEPOSIT && json.hasNonNull("depositReceiptVersion")) {
+            items.add(keep(json, "depositNonce", Encoding.NUMBER));
+            items.add(keep(json, "depositReceiptVersion", Encoding.NUMBER));
+        }
+        return Rlp.list(items);
+    }
+
+    private byte[] keep(JsonNode json, String name, Encoding encoding) {
+        Encoded encoded = encoding.read(json.path(name), name);
+        receipt.set(name, encoded.json());
+        return encoded.rlp();
+    }
+
+    private void completeTransaction(JsonNode json) {
+        Hash hash = Fields.hash(json, "hash");
+        // A development node that impersonates a sender signs nothing, and names the transaction as it likes.
+        boolean impersonated =
+                transaction.has("r") && Fields.quantity(transaction, "r").signum() == 0;
+        if (!impersonated && !hash.equals(Hash.of(Keccak.hash(envelope)))) {
+            throw new NodeException("the fields of transaction " + hash + " do not give that hash");
+        }
+        transaction
+                .put("hash", hash.toString())
+                .put("type", Quantity.format(type.code()))
+                .put("from", Fields.address(json, "from").toString())
+                .put("gasPrice", Quantity.format(fee.gasPrice()));
+        switch (type) {
+            case LEGACY -> {
+                // EIP-155 folds the chain id into v, as twice the id plus 35 or 36.
+                BigInteger folded = Fields.quantity(transaction, "v").subtract(BigInteger.valueOf(35));
+                if (folded.signum() >= 0) {
+                    transaction.put("chainId", Quantity.format(folded.shiftRight(1)));
+                }
+            }
+            case DEPOSIT ->
+                transaction
+                        .put("nonce", Quantity.format(Fields.quantityOrZero(json, "nonce")))
+                        .put("v", "0x0")
+                        .put("r", "0x0")
+                        .put("s", "0x0");
+            case ACCESS_LIST, DYNAMIC_FEE, BLOB, SET_CODE -> transaction.set("v", transaction.path("yParity"));
+        }
+    }
+
+    private void completeReceipt(JsonNode json, long gasUsed, ChainRules rules) {
+        receipt.put("type", Quantity.format(type.code()))
+                .put("gasUsed", Quantity.format(gasUsed))
+                .put("effectiveGasPrice", Quantity.format(fee.gasPrice()))
+                .put("contractAddress", creates() ? createdContract().toString() : null);
+        for (String name : TransactionFee.receiptFields(type, rules)) {
+            if (json.hasNonNull(name)) {
+                receipt.set(name, json.path(name));
+            }
+        }
+    }
+
+    private Address createdContract() {
+        return Keccak.address(Rlp.list(Rlp.bytes(from().toBytes()), Rlp.number(Fields.quantity(transaction, "nonce"))));
+    }
+
+    /** Each address and topic sets three of 2,048 bits (Yellow Paper, section 4.4.1). */
+    private static byte[] bloom(JsonNode logs) {
+        byte[] bits = new byte[256];
+        for (JsonNode log : logs) {
+            List<JsonNode> values = new ArrayList<>(log.path("topics").values());
+            values.add(log.path("address"));
+            for (JsonNode value : values) {
+                byte[] hash = Keccak.hash(Hex.parse(value.stringValue()));
+                for (int i = 0; i < 6; i += 2) {
+                    int bit = ((hash[i] & 0x07) << 8) | (hash[i + 1] & 0xff);
+                    bits[bits.length - 1 - bit / 8] |= (byte) (1 << (bit % 8));
+                }
+            }
+        }
+        return bits;
+    }
+}
