@@ -1,21 +1,105 @@
 package tipfleet.storage.archive;
 
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import tipfleet.runtime.os.SetupException;
 
-/** Where an archive is, as the operator gives it. */
-public record ArchiveLocation(String place) {
+/**
+ * Where an archive is, as the operator gives it. It holds no secret. The last three fields are for S3 alone.
+ *
+ * @param place a folder's absolute path, or {@code s3://BUCKET/PREFIX}
+ * @param endpoint null for Amazon's own
+ * @param credentialsFile in the format of AWS's shared credentials; null to take the keys from the environment
+ */
+public record ArchiveLocation(
+        String place,
+        @Nullable URI endpoint,
+        @Nullable String region,
+        @Nullable String credentialsFile) {
+    private static final Pattern S3 = Pattern.compile("(?i:s3)://([A-Za-z0-9][A-Za-z0-9._-]{1,254})(?:/(.*?))?/*");
+
     public static ArchiveLocation folder(Path folder) {
-        return new ArchiveLocation(folder.toAbsolutePath().normalize().toString());
+        return new ArchiveLocation(folder.toAbsolutePath().normalize().toString(), null, null, null);
+    }
+
+    public static ArchiveLocation s3(String place, @Nullable URI endpoint, String region, @Nullable Path credentials) {
+        Matcher parts = S3.matcher(place);
+        if (!parts.matches() || !(prefix(parts).isEmpty() || ArchiveKeys.isKey(prefix(parts)))) {
+            throw new SetupException("--archive takes a folder, or s3://BUCKET/PREFIX with only letters, digits, dots,"
+                    + " hyphens, underscores and slashes in the prefix");
+        }
+        if (endpoint != null && !String.valueOf(endpoint).matches("https?://[^/?#@]+/?")) {
+            throw new SetupException("--archive-endpoint takes a URL with no path, such as https://s3.example:9000");
+        }
+        return new ArchiveLocation(
+                place,
+                endpoint,
+                region,
+                credentials == null ? null : credentials.toAbsolutePath().toString());
     }
 
     /** Contacts nothing. */
     public ObjectStore open() {
-        return new FolderStore(Path.of(place));
+        Matcher parts = S3.matcher(place);
+        if (region == null || !parts.matches()) {
+            return new FolderStore(Path.of(place));
+        }
+        String prefix = prefix(parts);
+        return new S3Store(parts.group(1), prefix.isEmpty() ? "" : prefix + "/", endpoint, region, credentials());
     }
 
     /** The options that give a node this location. */
     public List<String> options() {
-        return List.of("--archive", place);
+        List<String> options = new ArrayList<>(List.of("--archive", place));
+        if (endpoint != null) {
+            options.addAll(List.of("--archive-endpoint", endpoint.toString()));
+        }
+        if (region != null) {
+            options.addAll(List.of("--archive-region", region));
+        }
+        if (credentialsFile != null) {
+            options.addAll(List.of("--archive-credentials", credentialsFile));
+        }
+        return options;
+    }
+
+    private static String prefix(Matcher parts) {
+        return parts.group(2) == null ? "" : parts.group(2);
+    }
+
+    /** The file is read again whenever it changes, so its keys rotate on a running node. */
+    private AwsCredentialsProvider credentials() {
+        if (credentialsFile != null && !Files.isReadable(Path.of(credentialsFile))) {
+            throw new SetupException("cannot read --archive-credentials " + credentialsFile);
+        }
+        try {
+            AwsCredentialsProvider provider = credentialsFile == null
+                    ? EnvironmentVariableCredentialsProvider.create()
+                    : ProfileCredentialsProvider.builder()
+                            .profileFile(ProfileFileSupplier.reloadWhenModified(
+                                    Path.of(credentialsFile), ProfileFile.Type.CREDENTIALS))
+                            .build();
+            provider.resolveCredentials();
+            return provider;
+        } catch (SdkException | IllegalArgumentException | IllegalStateException e) {
+            // Not the SDK's own message, which may quote a line of the file.
+            throw new SetupException(
+                    "the archive " + place + " needs keys: set AWS_ACCESS_KEY_ID and"
+                            + " AWS_SECRET_ACCESS_KEY, or give --archive-credentials a file with a [default] profile that has"
+                            + " aws_access_key_id and aws_secret_access_key",
+                    e);
+        }
     }
 }

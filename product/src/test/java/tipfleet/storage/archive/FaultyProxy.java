@@ -1,0 +1,80 @@
+package tipfleet.storage.archive;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+
+/** Passes TCP on to a server of the test's own, and spoils it where a run of {@link #MARK} goes by. */
+final class FaultyProxy implements AutoCloseable {
+    static final String MARK = "xxxxxxxxxxxxxxxx";
+
+    enum Fault {
+        NONE,
+        DAMAGE_UPLOAD,
+        DAMAGE_ANSWER,
+        CUT_ANSWER,
+        /** Answers an upload as MinIO does when its disk is full. */
+        FULL
+    }
+
+    private static final String FULL_BODY = "<Error><Code>XMinioStorageFull</Code><Message>Storage backend has"
+            + " reached its minimum free drive threshold.</Message></Error>";
+
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    volatile Fault fault = Fault.NONE;
+
+    FaultyProxy(URI server) throws IOException {
+        Thread.startVirtualThread(() -> {
+            try {
+                while (true) {
+                    Socket client = listener.accept();
+                    Socket upstream = new Socket(server.getHost(), server.getPort());
+                    Thread.startVirtualThread(() -> pass(client, upstream, true));
+                    Thread.startVirtualThread(() -> pass(upstream, client, false));
+                }
+            } catch (IOException e) {
+                // Closed.
+            }
+        });
+    }
+
+    URI endpoint() {
+        return URI.create("http://127.0.0.1:" + listener.getLocalPort());
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+
+    private void pass(Socket from, Socket to, boolean upload) {
+        try (from;
+                to) {
+            InputStream in = from.getInputStream();
+            byte[] buffer = new byte[1 << 16];
+            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
+                int mark = new String(buffer, 0, count, ISO_8859_1).indexOf(MARK);
+                Fault now = mark < 0 ? Fault.NONE : fault;
+                if (now == (upload ? Fault.DAMAGE_UPLOAD : Fault.DAMAGE_ANSWER)) {
+                    buffer[mark] ^= 1;
+                } else if (now == Fault.CUT_ANSWER && !upload) {
+                    to.getOutputStream().write(buffer, 0, mark + 1);
+                    return;
+                } else if (now == Fault.FULL && upload) {
+                    String head = "HTTP/1.1 507 Insufficient Storage\r\nConnection: close\r\nContent-Length: ";
+                    from.getOutputStream()
+                            .write((head + FULL_BODY.length() + "\r\n\r\n" + FULL_BODY).getBytes(ISO_8859_1));
+                    return;
+                }
+                to.getOutputStream().write(buffer, 0, count);
+            }
+        } catch (IOException e) {
+            // Either end hung up.
+        }
+    }
+}

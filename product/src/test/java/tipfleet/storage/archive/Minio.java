@@ -1,0 +1,97 @@
+package tipfleet.storage.archive;
+
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+
+/** A real S3 server on loopback, with one bucket. The variable MINIO names the program, if it is not where CI puts it. */
+public final class Minio implements AutoCloseable {
+    public static final String BUCKET = "ledger";
+
+    private static final String USER = "tipfleet";
+    private static final String PASSWORD = "only-for-tests";
+
+    private final Path folder;
+    private final int port = freePort();
+    private Process process;
+
+    public Minio(Path folder) throws IOException {
+        this.folder = folder;
+        Files.createDirectories(folder.resolve("data").resolve(BUCKET));
+        Files.writeString(keys(), keys(USER, PASSWORD));
+        start();
+    }
+
+    public static String keys(String user, String password) {
+        return "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n".formatted(user, password);
+    }
+
+    public Path keys() {
+        return folder.resolve("keys");
+    }
+
+    public URI endpoint() {
+        return URI.create("http://127.0.0.1:" + port);
+    }
+
+    public ArchiveLocation location(String prefix) {
+        return ArchiveLocation.s3("s3://" + BUCKET + "/" + prefix, endpoint(), "us-east-1", keys());
+    }
+
+    public void start() throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                Objects.requireNonNullElse(System.getenv("MINIO"), "/opt/minio/bin/minio"),
+                "server",
+                "--quiet",
+                "--address=127.0.0.1:" + port,
+                "--certs-dir=" + folder.resolve("certificates"),
+                folder.resolve("data").toString());
+        builder.environment()
+                .putAll(Map.of(
+                        "MINIO_ROOT_USER",
+                        USER,
+                        "MINIO_ROOT_PASSWORD",
+                        PASSWORD,
+                        "MINIO_BROWSER",
+                        "off",
+                        "MINIO_UPDATE",
+                        "off"));
+        process = builder.redirectErrorStream(true)
+                .redirectOutput(folder.resolve("minio.log").toFile())
+                .start();
+        await().atMost(Duration.ofSeconds(60)).ignoreExceptions().until(this::isReady);
+    }
+
+    /** Sends STOP or CONT. */
+    public void signal(String name) throws IOException, InterruptedException {
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                .start()
+                .waitFor();
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private boolean isReady() throws IOException {
+        var health = (HttpURLConnection)
+                endpoint().resolve("/minio/health/cluster").toURL().openConnection();
+        return health.getResponseCode() == 200;
+    }
+
+    private static int freePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}

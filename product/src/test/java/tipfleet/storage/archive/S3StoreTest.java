@@ -1,0 +1,162 @@
+package tipfleet.storage.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static tipfleet.storage.archive.Archives.TIMEOUT;
+
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.storage.archive.FaultyProxy.Fault;
+
+@Tag("tools")
+class S3StoreTest extends ObjectStoreContract {
+    private static final byte[] MARKED = FaultyProxy.MARK.repeat(8).getBytes(UTF_8);
+
+    private static Minio minio;
+    private static FaultyProxy proxy;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        minio = new Minio(directory);
+        proxy = new FaultyProxy(minio.endpoint());
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        proxy.close();
+        minio.close();
+    }
+
+    @Override
+    ObjectStore emptyStore() {
+        proxy.fault = Fault.NONE;
+        return ArchiveLocation.s3("s3://ledger/" + UUID.randomUUID(), proxy.endpoint(), "us-east-1", minio.keys())
+                .open();
+    }
+
+    @Test
+    void pausedServerIsAwayByTheTimeoutAndThenWorksAgain() throws Exception {
+        store.put("key", DIGITS, TIMEOUT);
+        minio.signal("STOP");
+        try {
+            assertAway(() -> store.get("key", Duration.ofMillis(250)), "read key");
+            assertAway(() -> store.put("other", DIGITS, Duration.ofMillis(250)), "write other");
+        } finally {
+            minio.signal("CONT");
+        }
+        assertThat(store.get("key", TIMEOUT)).contains(DIGITS);
+    }
+
+    @Test
+    void deadServerIsAwayAndKeepsWhatItConfirmed() throws IOException {
+        try (ObjectStore direct = minio.location("restart").open()) {
+            direct.put("key", DIGITS, TIMEOUT);
+            minio.close();
+            try {
+                assertAway(() -> direct.get("key", TIMEOUT), "refused");
+                assertAway(() -> direct.stat("absent", TIMEOUT), "refused");
+            } finally {
+                minio.start();
+            }
+            assertThat(direct.get("key", TIMEOUT)).contains(DIGITS);
+        }
+    }
+
+    @Test
+    void wrongBucketOrPrefixIsAwayAndNeverEmpty() {
+        for (String place : new String[] {"s3://no-such-bucket", "s3://ledger/another-prefix"}) {
+            try (Archive wrong = new Archive(
+                    ArchiveLocation.s3(place, minio.endpoint(), "us-east-1", minio.keys())
+                            .open(),
+                    FleetId::random)) {
+                assertAway(() -> wrong.stat("key", TIMEOUT), place);
+                assertAway(() -> wrong.get("key", TIMEOUT), place);
+                assertAway(() -> wrong.listAll(ArchiveKeys.RECORDS, TIMEOUT), place);
+                assertAway(() -> wrong.put("key", DIGITS, TIMEOUT), place);
+            }
+        }
+    }
+
+    @Test
+    void fullServerRefusesWritesAndStillReads() throws IOException {
+        store.put("key", DIGITS, TIMEOUT);
+        proxy.fault = Fault.FULL;
+
+        assertAway(() -> store.put("more", MARKED, TIMEOUT), "minimum free drive");
+        assertThat(store.get("key", TIMEOUT)).contains(DIGITS);
+    }
+
+    @Test
+    void uploadThatIsDamagedOnTheWayIsNotKept() throws IOException {
+        proxy.fault = Fault.DAMAGE_UPLOAD;
+
+        assertAway(() -> store.put("key", MARKED, TIMEOUT), "write key");
+        assertThat(store.stat("key", TIMEOUT)).isEmpty();
+    }
+
+    @Test
+    void answerThatIsDamagedOrCutOnTheWayIsAway() throws IOException {
+        store.put("key", MARKED, TIMEOUT);
+        Path copy = folder.resolve("copy");
+
+        for (Fault fault : new Fault[] {Fault.DAMAGE_ANSWER, Fault.CUT_ANSWER}) {
+            proxy.fault = fault;
+            assertAway(() -> store.get("key", TIMEOUT), "read key");
+            assertAway(() -> store.download("key", copy, TIMEOUT), "download key");
+            assertThat(copy).doesNotExist();
+        }
+        assertAway(() -> store.get("key", 3, 100, TIMEOUT), "read key");
+    }
+
+    @Test
+    void keysRotateWithoutARestart() throws IOException {
+        Path keys = Files.writeString(folder.resolve("keys"), Minio.keys("retired", "no-longer-valid"));
+        try (ObjectStore rotating = ArchiveLocation.s3("s3://ledger/rotating", minio.endpoint(), "us-east-1", keys)
+                .open()) {
+            assertAway(() -> rotating.get("key", TIMEOUT), "403");
+
+            Files.writeString(keys, Files.readString(minio.keys()));
+
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> rotating.get("key", TIMEOUT).isEmpty());
+        }
+    }
+
+    @Test
+    void largeUploadDoesNotPassThroughTheHeap() throws IOException {
+        Path file = folder.resolve("large");
+        try (RandomAccessFile sparse = new RandomAccessFile(file.toFile(), "rw")) {
+            sparse.setLength(100_000_000);
+        }
+        Checksum checksum = Checksum.of(file);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (ObjectStore direct = minio.location("large").open()) {
+            direct.put("first", DIGITS, TIMEOUT);
+            long before = threads.getTotalThreadAllocatedBytes();
+
+            direct.put("large", file, checksum, TIMEOUT.multipliedBy(3));
+
+            assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan(20_000_000);
+        }
+    }
+
+    private static void assertAway(ThrowingCallable call, String reason) {
+        assertThatThrownBy(call).isInstanceOf(ArchiveAwayException.class).hasMessageContaining(reason);
+    }
+}
