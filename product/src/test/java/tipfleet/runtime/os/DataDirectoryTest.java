@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.testing.PowerCuts;
 
 class DataDirectoryTest {
     @TempDir
@@ -51,6 +52,23 @@ class DataDirectoryTest {
             data.join(new FleetId(7));
         }
         assertThat(folder.toFile().list()).containsExactly("tipfleet+2+a+replica+0000000000000007");
+    }
+
+    @Test
+    void aPowerCutNeverLosesTheFleetThatAFolderHasJoined() throws Exception {
+        PowerCuts.atEveryStep(
+                folder,
+                _ -> {},
+                root -> {
+                    try (DataDirectory data = DataDirectory.open(root.resolve("data"), "a", "replica")) {
+                        data.join(new FleetId(7));
+                    }
+                },
+                (root, finished) -> {
+                    try (DataDirectory data = DataDirectory.open(root.resolve("data"), "a", "replica")) {
+                        assertThat(data.fleet()).isIn(new FleetId(7), finished ? new FleetId(7) : null);
+                    }
+                });
     }
 
     @Test

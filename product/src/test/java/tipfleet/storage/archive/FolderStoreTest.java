@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import tipfleet.testing.PowerCuts;
 
 class FolderStoreTest extends ObjectStoreContract {
     @Override
@@ -30,6 +32,26 @@ class FolderStoreTest extends ObjectStoreContract {
                 .hasMessageContaining("no answer in 200 ms");
         assertThat(store.get("other", TIMEOUT)).contains(DIGITS);
         Files.newOutputStream(pipe).close();
+    }
+
+    @Test
+    void powerCutLeavesAnObjectWholeOrAbsentAndNeverLosesAConfirmedOne() throws Exception {
+        PowerCuts.atEveryStep(
+                folder,
+                _ -> {},
+                root -> {
+                    try (ObjectStore cut = new FolderStore(root.resolve("archive"))) {
+                        cut.put("a/b/key", DIGITS, TIMEOUT);
+                    }
+                },
+                (root, finished) -> {
+                    try (ObjectStore left = new FolderStore(root.resolve("archive"))) {
+                        Optional<byte[]> found = left.get("a/b/key", TIMEOUT);
+                        if (finished || found.isPresent()) {
+                            assertThat(found).contains(DIGITS);
+                        }
+                    }
+                });
     }
 
     @Test
