@@ -316,22 +316,17 @@ paths:
         '401': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Rejected'}
 
-  /v1/members/write-off:
+  /v1/restore:
     post:
-      operationId: writeOffCoordinator
+      operationId: restoreCoordinator
       tags: [administration]
       security: [token: []]
-      summary: Tells a starting coordinator node that a peer's log is gone for good; `tipfleet members` calls it
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Seat'}}}
+      summary: Lets a coordinator node found a generation from the archive although no node has a log; `tipfleet restore` calls it
       responses:
         '200':
-          description: This node no longer waits for that peer.
-          content: {application/json: {schema: {$ref: '#/components/schemas/Seat'}}}
-        '400': {$ref: '#/components/responses/Rejected'}
+          description: The node may do so for the next minute. One that is running ignores the call.
+          content: {application/json: {schema: {type: object}}}
         '401': {$ref: '#/components/responses/Rejected'}
-        '404': {$ref: '#/components/responses/Rejected'}
 
 components:
   securitySchemes:
@@ -644,4 +639,3 @@ components:
       properties:
         replica: {type: string}
         drained: {type: boolean}
-    Seat: {type: object, required: [seat], properties: {seat: {type: string}}}

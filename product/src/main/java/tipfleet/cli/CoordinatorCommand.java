@@ -27,27 +27,6 @@ final class CoordinatorCommand implements Callable<Integer> {
                     + " that replaces another, or has lost its disk, starts from an empty folder instead.")
     private boolean create;
 
-    @Option(
-            names = "--min-copies",
-            paramLabel = "N",
-            description = "A block becomes the tip only when this many replicas hold it. Use 1 for a fleet of one.")
-    private int minCopies = Policy.DEFAULT.minCopies();
-
-    @Option(
-            names = "--min-share",
-            paramLabel = "SHARE",
-            description =
-                    "The tip waits while a smaller share of the replicas is live, not counting the drained and the long gone. From 0 to 0.5; below 0.5, a rollback of the"
-                            + " coordinator's and the feed's volumes can move it back.")
-    private double minShare = Policy.DEFAULT.minShare();
-
-    @Option(
-            names = "--fleet-size",
-            paramLabel = "N",
-            description =
-                    "How many replicas the fleet has, so that a log from before it grew is not trusted. 0 if not known.")
-    private int fleetSize = Policy.DEFAULT.fleetSize();
-
     @Option(names = "--fork-window", paramLabel = "BLOCKS", description = "The deepest fork that is accepted.")
     private int forkWindow = Policy.DEFAULT.forkWindow();
 
@@ -71,7 +50,7 @@ final class CoordinatorCommand implements Callable<Integer> {
                     "Created " + settings.data() + " for fleet " + fleet + ". Now start this node without --create.");
         } else {
             Lifecycle.run(() -> {
-                CoordinatorNode started = CoordinatorNode.start(settings, network);
+                CoordinatorNode started = CoordinatorNode.start(settings, network, archive);
                 FleetFounding.learnInBackground(network.fleet(), archive);
                 return started;
             });
@@ -81,7 +60,7 @@ final class CoordinatorCommand implements Callable<Integer> {
 
     private Policy policy() {
         try {
-            return Policy.of(minCopies, forkWindow, maxAhead).withFleet(minShare, fleetSize);
+            return Policy.of(forkWindow, maxAhead);
         } catch (IllegalArgumentException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }

@@ -14,7 +14,7 @@ import tipfleet.runtime.os.SetupException;
 @Command(
         name = "drain",
         description = "Take a replica out of service. It keeps importing, refuses queries and holds nothing back, also"
-                + " after a restart, until --undo. If it is gone for good, lower the coordinators' --fleet-size too.")
+                + " after a restart, until --undo. ")
 final class DrainCommand implements Callable<Integer> {
     @Mixin
     private AdminOptions fleet;

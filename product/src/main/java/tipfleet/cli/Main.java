@@ -43,6 +43,7 @@ public final class Main {
             FollowCommand.class,
             PublishCommand.class,
             DrainCommand.class,
+            RestoreCommand.class,
             MembersCommand.class);
 
     // DefaultSettings reads the value; it is declared here so that every command accepts and describes it.

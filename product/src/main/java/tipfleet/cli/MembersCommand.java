@@ -11,8 +11,8 @@ import tipfleet.runtime.control.FleetText;
 
 @Command(
         name = "members",
-        description = "List the coordinator's nodes, or deal with one that is gone for good.",
-        subcommands = {MembersCommand.Replace.class, MembersCommand.WriteOff.class})
+        description = "List the coordinator's nodes, or replace one that is gone for good.",
+        subcommands = MembersCommand.Replace.class)
 final class MembersCommand implements Callable<Integer> {
     @Mixin
     private AdminOptions fleet;
@@ -44,26 +44,6 @@ final class MembersCommand implements Callable<Integer> {
                     "%1$s is now the node at %2$s. Start it with --id %1$s, an empty data folder and no --create.%n"
                             + "Put %1$s=%2$s in its --coordinators, and in every other node's at leisure.%n",
                     seat, address);
-            return 0;
-        }
-    }
-
-    @Command(
-            name = "write-off",
-            description =
-                    "Let the nodes that are recovering now go on without a node's log. Whatever only that log held"
-                            + " is lost, so use this only when the disk is gone for good and `replace` cannot help.")
-    static final class WriteOff implements Callable<Integer> {
-        @Mixin
-        private AdminOptions fleet;
-
-        @Parameters(paramLabel = "ID", description = "The node whose log is lost.")
-        private String seat;
-
-        @Override
-        public Integer call() throws IOException, InterruptedException {
-            fleet.run(admin ->
-                    System.out.printf("%d of the nodes were told not to wait for %s.%n", admin.writeOff(seat), seat));
             return 0;
         }
     }

@@ -2,10 +2,8 @@ package tipfleet.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.replica.ReplicaSettings;
@@ -14,16 +12,9 @@ import tipfleet.storage.store.StoreSettings;
 
 /** The options of a replica, beyond those of every node. */
 public final class ReplicaOptions {
-    public static final ReadMode DEFAULT_TIP_READ = ReadMode.LEASE;
-    public static final String TIP_READ =
-            "How a replica learns that its tip is the present one: lease, which answers at once,"
-                    + " or confirm, which asks the coordinator and suits hosts whose clocks can freeze.";
 
     @Mixin
     private CoordinatorsOption coordinators;
-
-    @Option(names = "--tip-read", paramLabel = "MODE", description = TIP_READ)
-    private ReadMode tipRead = DEFAULT_TIP_READ;
 
     @Option(
             names = "--retained-bytes",
@@ -56,13 +47,6 @@ public final class ReplicaOptions {
             description = "How long to keep answering after SIGTERM, unready, so that balancers can move away.")
     private Duration drainTime;
 
-    @Option(
-            names = "--forget-epoch",
-            paramLabel = "N",
-            description =
-                    "Follow a coordinator that has lost the tips up to this epoch. Clients may see the tip go back.")
-    private @Nullable Long forgetEpoch;
-
     @Option(names = "--drills", description = "Let fault tests stall this replica's imports through its internal port.")
     private boolean drills;
 
@@ -85,10 +69,8 @@ public final class ReplicaOptions {
                 data,
                 port,
                 coordinators.seats(),
-                tipRead,
                 new ImportPlan.Limits(ImportPlan.Limits.DEFAULT.blocksAhead(), retainedBytes),
                 store.withReserveBytes(minFreeDisk),
-                forgetEpoch,
                 drainTime,
                 drills || stallOneIn > 0 ? new ReplicaSettings.Drills(stallOneIn, stall) : null);
     }

@@ -67,7 +67,7 @@ public final class ChaosRun {
         var fleet = settings.fleet();
         Path records = fleet.directory().resolve("record");
         try (var testbed = new Testbed(sandbox, fleet, settings.schedule());
-                var log = new FaultLogWriter(records, fleet.replicas(), fleet.coordinators(), settings.leased())) {
+                var log = new FaultLogWriter(records, fleet.replicas(), fleet.coordinators())) {
             return new ChaosRun(settings, sandbox, testbed, log, records).run();
         }
     }

@@ -13,10 +13,4 @@ import tipfleet.lab.synthetic.LedgerSettings;
  * @param exports how many abandoned tips to export at the end
  */
 public record ChaosSettings(
-        FleetSettings fleet,
-        boolean leased,
-        LedgerSettings ledger,
-        Schedule schedule,
-        Duration length,
-        double rate,
-        int exports) {}
+        FleetSettings fleet, LedgerSettings ledger, Schedule schedule, Duration length, double rate, int exports) {}

@@ -17,7 +17,6 @@ import tipfleet.lab.bench.Cores;
 import tipfleet.lab.load.Workload;
 import tipfleet.lab.load.WorkloadFile;
 import tipfleet.lab.report.ResultFile;
-import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.os.SetupException;
 
 @Command(
@@ -43,9 +42,6 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--replicas", paramLabel = "N", defaultValue = "5", description = "The fleet's size.")
     private int replicas;
-
-    @Option(names = "--tip-read", paramLabel = "lease|confirm", description = "By default, as the replicas choose.")
-    private @Nullable ReadMode tipRead;
 
     @Mixin
     private WorkloadOptions workloadOptions;
@@ -100,7 +96,7 @@ final class BenchCommand implements Callable<Integer> {
         return new BenchSettings(
                 scratch,
                 replicas,
-                tipRead == null ? List.of() : List.of("--tip-read", tipRead.toString()),
+                List.of(),
                 ledgerOptions.resolve(chosen.ledger(), DEFAULT_BLOCK_BYTES),
                 chosen.workload(),
                 SetupException.validated(() -> new BenchSettings.Search(searchSteps, stepTime, pinnedCore, waitGoal)));

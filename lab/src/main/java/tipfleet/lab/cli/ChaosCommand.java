@@ -22,7 +22,6 @@ import tipfleet.lab.chaos.Schedule;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.record.FaultKind;
 import tipfleet.lab.synthetic.LedgerSettings;
-import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.os.SetupException;
 
@@ -61,9 +60,6 @@ final class ChaosCommand implements Callable<Integer> {
 
     @Option(names = "--power-loss", description = "Make every kill drop the node's unsynced writes. Needs root.")
     private boolean powerLoss;
-
-    @Option(names = "--tip-read", paramLabel = "MODE", description = "lease or confirm.")
-    private ReadMode tipRead = ReadMode.LEASE;
 
     @Option(names = "--replicas", paramLabel = "N", description = "How many replicas.")
     private int replicas = 5;
@@ -131,14 +127,12 @@ final class ChaosCommand implements Callable<Integer> {
         }
         FleetSettings fleet = new FleetSettings(dir, replicas, coordinators, BASE_PORT)
                 .withOwnAddresses()
-                .withTipRead(tipRead)
                 .with(Role.REPLICA, replicaOptions.toArray(String[]::new));
         try {
             Schedule schedule =
                     script == null ? Schedule.drawn(seed, duration) : Schedule.parse(Files.readString(script));
             return new ChaosSettings(
                     fleet,
-                    tipRead == ReadMode.LEASE,
                     LedgerSettings.of(seed, blockBytes, blockInterval).withForkPercent(FORK_PERCENT),
                     powerLoss ? schedule.withPowerLoss() : schedule,
                     duration,

@@ -13,7 +13,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.cli.ArchiveOptions;
-import tipfleet.cli.ReplicaOptions;
 import tipfleet.cli.SizeConverter;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
@@ -21,7 +20,6 @@ import tipfleet.lab.synthetic.Derived;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
-import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.control.Role;
@@ -78,9 +76,6 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "The synthetic ledger's seed. Default: 1.")
     private @Nullable Long seed;
 
-    @Option(names = "--tip-read", paramLabel = "MODE", description = ReplicaOptions.TIP_READ)
-    private @Nullable ReadMode tipRead;
-
     @Mixin
     private ArchiveOptions archive;
 
@@ -130,7 +125,6 @@ final class UpCommand implements Callable<Integer> {
                 requireNonNullElse(blockBytes, old.blockBytes()),
                 blockInterval == null ? old.blockIntervalMillis() : blockInterval.toMillis(),
                 requireNonNullElse(seed, old.seed()),
-                requireNonNullElse(tipRead, old.tipRead()),
                 archive.given().orElse(old.archive()));
         if (resuming && settings.coordinators() != old.coordinators()) {
             throw new SetupException(

@@ -5,10 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import tipfleet.cli.ReplicaOptions;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.synthetic.LedgerSettings;
-import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.SetupException;
@@ -25,11 +23,10 @@ record UpSettings(
         long blockBytes,
         long blockIntervalMillis,
         long seed,
-        ReadMode tipRead,
+
         @Nullable ArchiveLocation archive) {
     static final int VERSION = 1;
-    static final UpSettings DEMO = new UpSettings(
-            VERSION, 5, 3, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, ReplicaOptions.DEFAULT_TIP_READ, null);
+    static final UpSettings DEMO = new UpSettings(VERSION, 5, 3, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, null);
 
     private static final String FILE = "up.json";
     private static final long DEMO_DISK_BYTES = 1_000_000_000;
@@ -59,7 +56,7 @@ record UpSettings(
     }
 
     FleetSettings fleet(Path directory) {
-        FleetSettings fleet = new FleetSettings(directory, replicas, coordinators, basePort).withTipRead(tipRead);
+        FleetSettings fleet = new FleetSettings(directory, replicas, coordinators, basePort);
         return archive == null ? fleet : fleet.withArchive(archive);
     }
 

@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.SetupException;
@@ -67,10 +66,6 @@ public record FleetSettings(
 
     public FleetSettings withArchive(ArchiveLocation location) {
         return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, arguments, location);
-    }
-
-    public FleetSettings withTipRead(ReadMode mode) {
-        return with(Role.REPLICA, "--tip-read", mode.toString());
     }
 
     /** Adds options to one role's command, such as {@code "--warm-up", "0s"} for replicas. */

@@ -143,7 +143,7 @@ public final class LocalFleet implements AutoCloseable {
         return new Seats(members);
     }
 
-    /** Stops every node that this object started. The coordinators go last, to take the replicas' leases back. */
+    /** Stops every node that this object started. The coordinators go last, to hear that the replicas are leaving. */
     @Override
     public synchronized void close() {
         closed = true;
@@ -204,12 +204,7 @@ public final class LocalFleet implements AutoCloseable {
         command.addAll(List.of("--host", endpoint.host(), "--port", Integer.toString(endpoint.port())));
         command.addAll(List.of("--coordinators", coordinators().toString()));
         command.addAll(settings.archive().options());
-        if (role == Role.COORDINATOR) {
-            command.addAll(List.of("--fleet-size", Integer.toString(settings.replicas())));
-        }
-        if (role == Role.COORDINATOR && settings.replicas() == 1) {
-            command.addAll(List.of("--min-copies", "1"));
-        }
+
         command.addAll(settings.arguments(role));
         return new LocalNode(
                 new FleetFile.Node(id, role, 0, URI.create("http://" + endpoint), data, List.copyOf(command)),

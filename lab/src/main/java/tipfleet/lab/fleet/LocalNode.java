@@ -142,7 +142,7 @@ public final class LocalNode {
         running.forEach(LocalNode::kill);
     }
 
-    FleetFile.Node describe() {
+    public FleetFile.Node describe() {
         return description.withPid(pid());
     }
 

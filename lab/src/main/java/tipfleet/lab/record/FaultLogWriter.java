@@ -13,10 +13,10 @@ import tipfleet.protocol.ledger.Hash;
 public final class FaultLogWriter implements AutoCloseable {
     private final Writer out;
 
-    public FaultLogWriter(Path directory, int replicas, int coordinators, boolean leased) throws IOException {
+    public FaultLogWriter(Path directory, int replicas, int coordinators) throws IOException {
         out = Files.newBufferedWriter(Files.createDirectories(directory).resolve(FaultLog.FILE_NAME));
-        line("faults 1 replicas=%d coordinators=%d tip-read=%s clock-error-ms=0"
-                .formatted(replicas, coordinators, leased ? "lease" : "confirm"));
+        line("faults 1 replicas=%d coordinators=%d tip-read=confirm clock-error-ms=0"
+                .formatted(replicas, coordinators));
     }
 
     public void node(String name, String url) {

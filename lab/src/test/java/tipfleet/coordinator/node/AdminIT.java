@@ -113,7 +113,6 @@ class AdminIT {
             /v1/members/replace   | {"seat": "coordinator-0", "address": "no-port"}     | 400 | HOST:PORT
             /v1/members/replace   | {"seat": "coordinator-0", "address": "a b/c:9"}     | 400 | host
             /v1/members/replace   | {"seat": "coordinator-0", "address": "host:65535"}  | 400 | port
-            /v1/members/write-off | {}                                                  | 400 | seat
             """)
     void aBadRequestToAFollowerNamesItsCause(String path, String body, int status, String cause) throws Exception {
         HttpRequest.Builder request = HttpRequest.newBuilder(

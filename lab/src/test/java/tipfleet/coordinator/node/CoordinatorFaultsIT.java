@@ -1,33 +1,25 @@
 package tipfleet.coordinator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static tipfleet.coordinator.node.HollowFleet.until;
 
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.lab.fleet.FreePorts;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.ReadMode;
-import tipfleet.protocol.Timing;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.Ports;
 
 /** Three real coordinator processes. Each story ends with the tip moving on from the last one served. */
-@InBothReadModes
 class CoordinatorFaultsIT {
-    @Parameter
-    private ReadMode mode;
 
     private Path folder;
     private HollowFleet fleet;
@@ -36,7 +28,7 @@ class CoordinatorFaultsIT {
     void start(@TempDir Path temporary) throws Exception {
         folder = temporary;
         fleet = new HollowFleet(folder, 3);
-        fleet.addReplicas(5, mode);
+        fleet.addReplicas(5);
         fleet.advance();
         fleet.awaitAllVoting();
     }
@@ -118,23 +110,14 @@ class CoordinatorFaultsIT {
     }
 
     @Test
-    void afterAnOutageAMinorityOfReplicasServesOnlyOnTheOperatorsWord() throws Exception {
+    void afterAnOutageAMinorityOfReplicasServesByItself() throws Exception {
         fleet.coordinators().forEach(LocalNode::kill);
-        fleet.replicas.subList(2, 5).forEach(HollowReplica::close);
-        Thread.sleep(Duration.ofNanos(Timing.LEASE));
+        List<HollowReplica> dead = fleet.replicas.subList(2, 5);
+        dead.forEach(HollowReplica::close);
+        dead.clear();
         fleet.coordinators().forEach(LocalNode::start);
 
-        until(
-                "the leader says whom it lacks",
-                () -> fleet.admin.fleet().alarms().stream()
-                        .anyMatch(alarm -> alarm.message().startsWith("nothing is served until 1 more")));
-        assertThat(fleet.replicas.subList(0, 2)).allMatch(replica -> replica.answer() < 0);
-
-        // A new leader must be told again.
-        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> {
-            Cli.run("drain", fleet.options(), "replica-4");
-            return fleet.replicas.getFirst().answer() == 1;
-        });
+        fleet.awaitHeadServed();
         fleet.advance();
     }
 
@@ -153,16 +136,15 @@ class CoordinatorFaultsIT {
         lagging.start();
         forgetful.start();
 
-        until("both wait for the third", () -> awaitsOnly(lagging, onlyCopy) && awaitsOnly(forgetful, onlyCopy));
-        await().during(Duration.ofSeconds(3)).until(() -> !votes(lagging) && !votes(forgetful));
-
-        onlyCopy.start();
+        fleet.leader();
         fleet.awaitHeadServed();
         assertThat(fleet.admin.fleet().tip().epoch()).isEqualTo(3);
+        onlyCopy.start();
+        until("it rejoins", () -> votes(onlyCopy));
     }
 
     @Test
-    void aWipedNodeRecoversAndTheOperatorCanWriteOffALostOne() throws Exception {
+    void aWipedNodeRecoversAndThenRestartsWhileAnotherIsLost() throws Exception {
         List<LocalNode> followers = fleet.followers();
         LocalNode wiped = followers.getFirst();
         LocalNode lost = followers.getLast();
@@ -175,10 +157,45 @@ class CoordinatorFaultsIT {
 
         wiped.kill();
         wiped.start();
-        until("it waits for the lost node", () -> awaitsOnly(wiped, lost));
-        assertThat(Cli.run("members", "write-off", fleet.options(), lost.id())).contains("2 of the nodes");
         fleet.advance();
         assertThat(fleet.admin.fleet().tip().height()).isEqualTo(3);
+    }
+
+    @Test
+    void aSecondProcessSaysWhatToDoAndThePausedOneThatItReplacesStopsForGood() throws Exception {
+        LocalNode old = fleet.leader();
+        int port = FreePorts.findRange(Ports.PER_NODE);
+        List<String> command = new ArrayList<>(old.describe().command());
+        moveTo(command, port);
+        Path output = folder.resolve("newcomer.log");
+        Process newcomer = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+            String advice = "tipfleet members replace %s 127.0.0.1:%d".formatted(old.id(), port);
+            until(
+                    "the newcomer gives the command",
+                    () -> Files.readString(output).contains(advice));
+            assertThat(votes(old)).isTrue();
+
+            old.pause();
+            Cli.run("members", "replace", fleet.options(), old.id(), "127.0.0.1:" + port);
+            awaitFollowerOn(port);
+            fleet.advance();
+            old.resume();
+
+            until("the old process stops", () -> !old.isAlive());
+            assertThat(old.log()).content().contains("stopping for good: a later process has started as " + old.id());
+            fleet.advance();
+            old.start();
+            until("it refuses to start again", () -> !old.isAlive());
+            assertThat(old.exitStatus()).isNotZero();
+            fleet.others(old).getFirst().kill();
+            fleet.advance();
+        } finally {
+            newcomer.destroyForcibly().waitFor();
+        }
     }
 
     @Test
@@ -187,18 +204,8 @@ class CoordinatorFaultsIT {
         replaced.kill();
         int port = FreePorts.findRange(Ports.PER_NODE);
         Cli.run("members", "replace", fleet.options(), replaced.id(), "127.0.0.1:" + port);
-        replaced.start(builder -> {
-            List<String> command = builder.command();
-            command.set(command.indexOf("--port") + 1, Integer.toString(port));
-            command.set(
-                    command.indexOf("--data") + 1, folder.resolve("newcomer").toString());
-            command.replaceAll(word -> word.replace("=" + replaced.endpoint(), "=127.0.0.1:" + port));
-        });
-        until(
-                "the newcomer votes",
-                () -> fleet.admin.fleet().coordinators().stream()
-                        .anyMatch(node ->
-                                node.url().endsWith(":" + port) && node.role().equals("follower")));
+        replaced.start(builder -> moveTo(builder.command(), port));
+        awaitFollowerOn(port);
         until(
                 "the replicas and the feed link to it",
                 () -> HollowFleet.metrics("http://127.0.0.1:" + port).contains("tipfleet_coordinator_links 6.0"));
@@ -225,9 +232,18 @@ class CoordinatorFaultsIT {
                         && List.of("leader", "follower").contains(member.role()));
     }
 
-    private boolean awaitsOnly(LocalNode node, LocalNode awaited) throws Exception {
-        return fleet.viewOf(node).alarms().stream()
-                .anyMatch(alarm -> alarm.message().equals(Alarms.recovering(List.of(awaited.id()))));
+    /** The newcomer's --coordinators stays as it was, like everyone's. */
+    private void moveTo(List<String> command, int port) {
+        command.set(command.indexOf("--port") + 1, Integer.toString(port));
+        command.set(command.indexOf("--data") + 1, folder.resolve("newcomer").toString());
+    }
+
+    private void awaitFollowerOn(int port) {
+        until(
+                "the newcomer votes",
+                () -> fleet.admin.fleet().coordinators().stream()
+                        .anyMatch(node ->
+                                node.url().endsWith(":" + port) && node.role().equals("follower")));
     }
 
     /** Writes then fail as on a full disk, which only root could make. */

@@ -26,7 +26,6 @@ import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.message.FromFeed;
@@ -58,8 +57,6 @@ final class HollowFleet implements AutoCloseable {
 
     /** When the feed last heard a node say that it leads. */
     volatile long announcedNanos;
-
-    private volatile long chainVersion;
 
     private final Network network;
     private final EventLoopGroup loops;
@@ -173,13 +170,10 @@ final class HollowFleet implements AutoCloseable {
     }
 
     void addReplicas(int count) {
-        addReplicas(count, ReadMode.LEASE);
-    }
 
-    void addReplicas(int count, ReadMode mode) {
         for (int added = 0; added < count; added++) {
             String id = "replica-" + replicas.size();
-            replicas.add(new HollowReplica(id, mode, network, loops.next(), seats, gaps::recordValue));
+            replicas.add(new HollowReplica(id, network, loops.next(), seats, gaps::recordValue));
         }
     }
 
@@ -234,14 +228,12 @@ final class HollowFleet implements AutoCloseable {
 
     private void toFeed(Outbox<FromFeed> link, ToFeed message) {
         if (message instanceof ToFeed.Leading) {
-            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0"), 0, chainVersion, false));
+            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0")));
             leaderLink = link;
             announcedNanos = System.nanoTime();
             if (head != null) {
                 link.send(new FromFeed.Register(head));
             }
-        } else if (message instanceof ToFeed.ChainChanged changed) {
-            chainVersion = changed.update().toVersion();
         }
     }
 }

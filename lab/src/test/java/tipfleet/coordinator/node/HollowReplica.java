@@ -7,23 +7,24 @@ import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.ReadMode;
-import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
-import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.replica.Confirmation;
-import tipfleet.protocol.replica.ReadPermit;
 import tipfleet.protocol.replica.ReplicaSession;
 import tipfleet.protocol.replica.SessionEffects;
+import tipfleet.protocol.replica.Standing;
+import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.MonotonicClock;
 
@@ -32,7 +33,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     private static final long SLOWEST_IMPORT_NANOS = 150 * Timing.MILLISECOND;
 
     final String id;
-    volatile ReadPermit permit;
+    volatile Standing standing = Standing.AT_START;
     volatile Sources sources = Sources.NONE;
     /** It neither speaks nor listens, and its sockets stay open. */
     volatile boolean silent;
@@ -41,48 +42,41 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     /** Nothing passes between it and the leader of this term. */
     volatile long cutOffFromTerm;
 
-    private final ReadMode mode;
+    private final TipPolls polls;
     private final EventLoop loop;
     private final ReplicaSession session;
     private final CoordinatorLinks links;
     private final LongConsumer gaps;
     private Future<?> timer;
     private long timerNanos = Timing.NEVER;
-    private long coveredUntil;
+    private long refusingSince;
     private Chain newest = Chain.EMPTY;
 
     /** Tells {@code gaps} how long each spell without leave to answer lasted, in nanoseconds. */
-    HollowReplica(String id, ReadMode mode, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
+    HollowReplica(String id, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
         this.id = id;
-        this.mode = mode;
+        this.polls = TipPolls.start(network, loop, seats);
         this.loop = loop;
         this.gaps = gaps;
         this.session = new ReplicaSession(
-                Pretence.peer(id), ThreadLocalRandom.current().nextLong(), mode, Chain.EMPTY, this);
+                id, Pretence.addresses(id), ThreadLocalRandom.current().nextLong(), StampedChain.EMPTY, this);
         this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
-        loop.execute(() -> chainChanged(newest));
+        loop.execute(() -> chainChanged(StampedChain.EMPTY));
     }
 
     /** The tip's height if a query would be answered now, and otherwise -1. */
     long answer() {
-        return switch (mode) {
-            case LEASE -> leasedAnswer();
-            case CONFIRM -> confirmedAnswer();
-        };
-    }
-
-    private long confirmedAnswer() {
+        if (silent || standing.refusalAt(MonotonicClock.nanos()) != null) {
+            return -1;
+        }
+        long ticket = polls.ticket();
+        while (!polls.latest().covers(ticket)) {
+            LockSupport.parkNanos(100_000);
+        }
         CompletableFuture<Confirmation> decision = new CompletableFuture<>();
-        loop.execute(() -> handle(now -> session.confirm(decision::complete, now)));
+        loop.execute(() -> handle(now -> session.confirm(polls.latest(), decision::complete, now)));
         return !silent && decision.orTimeout(1, MINUTES).join() instanceof Confirmation.Confirmed(Tip tip)
                 ? tip.block().height()
-                : -1;
-    }
-
-    private long leasedAnswer() {
-        ReadPermit seen = permit;
-        return seen != null && seen.covers(MonotonicClock.nanos())
-                ? seen.tip().block().height()
                 : -1;
     }
 
@@ -91,7 +85,8 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     }
 
     @Override
-    public void chainChanged(Chain chain) {
+    public void chainChanged(StampedChain copy) {
+        Chain chain = copy.chain();
         if (!stuck) {
             boolean imports = chain.head() != null && chain.head().order() == chain.version();
             newest = chain;
@@ -103,20 +98,14 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     }
 
     @Override
-    public void permitChanged(ReadPermit next) {
+    public void standingChanged(Standing next) {
         long now = MonotonicClock.nanos();
-        ReadPermit old = permit;
-        permit = next;
-        if (old != null && old.notBeforeNanos() <= now) {
-            coveredUntil = Math.min(old.untilNanos(), now);
+        if (standing.refusal() == null && next.refusal() != null) {
+            refusingSince = now;
+        } else if (standing.refusal() != null && next.refusal() == null && refusingSince > 0) {
+            gaps.accept(now - refusingSince);
         }
-        if (next != null && coveredUntil > 0) {
-            long gap = Math.max(now, next.notBeforeNanos()) - coveredUntil;
-            if (gap > 0) {
-                gaps.accept(gap);
-            }
-            coveredUntil = 0;
-        }
+        standing = next;
     }
 
     @Override
@@ -125,15 +114,10 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     }
 
     @Override
-    public void standingChanged(ReplicaState state, Confirmation.Refusal refusal) {}
+    public void rosterChanged(Roster roster) {}
 
     @Override
-    public void remember(Chain chain) {}
-
-    @Override
-    public boolean hasFile(BlockInfo block) {
-        return true;
-    }
+    public void tipWasLost(Tip tip) {}
 
     @Override
     public void left() {}
@@ -142,6 +126,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     public void close() {
         silent = true;
         links.close();
+        polls.close();
     }
 
     private void receive(Outbox<ToCoordinator> link, ToReplica message) {

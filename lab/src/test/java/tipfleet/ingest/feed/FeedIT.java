@@ -11,14 +11,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.lab.fleet.FleetSettings;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
@@ -28,10 +25,7 @@ import tipfleet.storage.blockfile.RandomBlocks;
 
 /** The feed among real processes: it keeps nothing that cannot be rebuilt. */
 @Timeout(180)
-@InBothReadModes
 class FeedIT {
-    @Parameter
-    private ReadMode mode;
 
     @TempDir
     Path directory;
@@ -44,8 +38,7 @@ class FeedIT {
 
     @BeforeEach
     void start() throws Exception {
-        fleet = LocalFleet.start(
-                FleetSettings.onFreePorts(directory.resolve("fleet"), 2, 1).withTipRead(mode));
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory.resolve("fleet"), 2, 1));
         api = new ApiClient(fleet.credentials());
         feed = new FeedClient(api, fleet.feed().url());
         feed.publishAndAwaitTip(first);

@@ -256,7 +256,7 @@ class FeedNodeTest {
         coordinator.moveTip(winner.hash());
 
         assertThat(ancestor.get().status()).isEqualTo(Receipt.Status.TIP);
-        assertThat(System.nanoTime() - committedNanos).isGreaterThan(FakeCoordinator.HANDOVER_NANOS);
+        assertThat(System.nanoTime() - committedNanos).isGreaterThan(FakeCoordinator.START_NANOS);
         assertThat(abandoned.get().status()).isEqualTo(Receipt.Status.ABANDONED);
     }
 
@@ -291,34 +291,6 @@ class FeedNodeTest {
 
         assertThat(client.ledger().missing()).containsExactly(second.hash());
         assertThat(client.ledger().head()).isEqualTo(second.header());
-    }
-
-    @Test
-    void itRemembersHowFarTheChainHadComeAndHowManyReplicasThereWereUnlessThatFileIsDamaged() throws Exception {
-        feed.close();
-        startFeed("feed");
-        assertRemembers(coordinator.chain().version(), 2);
-
-        feed.close();
-        Files.write(data.resolve("memory"), new byte[] {-1, 0});
-        startFeed("feed");
-        assertRemembers(0, 0);
-    }
-
-    @Test
-    void theCountThatRelease020StoredIsKept() throws Exception {
-        feed.close();
-        Files.delete(data.resolve("memory"));
-        Files.writeString(data.resolve("replicas"), "7\n");
-
-        startFeed("feed");
-
-        assertRemembers(0, 7);
-    }
-
-    private void assertRemembers(long chainVersion, int replicas) {
-        assertThat(coordinator.lastSubscription().chainVersion()).isEqualTo(chainVersion);
-        assertThat(coordinator.lastSubscription().replicas()).isEqualTo(replicas);
     }
 
     @Test

@@ -8,24 +8,18 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Haproxy;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.control.Role;
 
 /** anvil, the follower, a fleet and a balancer, read by viem and ethers. The assertions are in lab/src/test/wallets. */
 @Tag("tools")
-@InBothReadModes
 class WalletsIT {
-    @Parameter
-    private ReadMode mode;
 
     @TempDir
     private Path folder;
@@ -35,8 +29,7 @@ class WalletsIT {
     @SuppressWarnings("try") // The follower and the balancer only have to be running.
     void noPaymentVanishesUnlessItsBlockWasAbandoned(String front) throws Exception {
         try (Anvil anvil = new Anvil(folder);
-                LocalFleet fleet = LocalFleet.start(
-                        FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1).withTipRead(mode));
+                LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1));
                 Child follower = Programs.follower(fleet, anvil.url);
                 Child balancer = front.equals("gateway") ? Programs.gateway(fleet) : Haproxy.start(fleet, folder)) {
             URI rpc = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort() + "/rpc");

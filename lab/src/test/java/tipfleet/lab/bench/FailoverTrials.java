@@ -32,7 +32,6 @@ import tipfleet.lab.report.TimeRange;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.FleetView;
@@ -48,9 +47,6 @@ final class FailoverTrials implements Callable<Integer> {
     private static final Duration WARM_UP = Duration.ofSeconds(10);
     private static final Duration OUTAGE = Duration.ofSeconds(4);
     private static final Duration LONGEST_TRIAL = Duration.ofMinutes(1);
-
-    @Option(names = "--tip-read", defaultValue = "lease", description = "lease or confirm.")
-    private ReadMode mode;
 
     @Option(names = "--trials", defaultValue = "20", description = "Kills and pauses of the leader, in turn.")
     private int trials;
@@ -85,8 +81,7 @@ final class FailoverTrials implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         var log = new PublishLog(published::add, null);
         try (var scratch = Scratch.create(parent, 1_000_000_000);
-                var running = LocalFleet.start(FleetSettings.onFreePorts(scratch.directory(), REPLICAS, COORDINATORS)
-                        .with(Role.REPLICA, "--tip-read", mode.toString()));
+                var running = LocalFleet.start(FleetSettings.onFreePorts(scratch.directory(), REPLICAS, COORDINATORS));
                 var api = new ApiClient(running.credentials());
                 var _ = Publisher.start(
                         LEDGER, new FeedDestination(api, running.feed().url()), Publisher.ENDLESS, log)) {
@@ -116,9 +111,8 @@ final class FailoverTrials implements Callable<Integer> {
         Report report = results.report(List.of());
         double waited = servers.rise("tipfleet_query_gate_wait_seconds_count");
         System.out.printf(
-                "%s at %,d requests/s: the leader receives %.0f and sends %.0f messages a second. Of %,d requests,"
+                "At %,d requests/s: the leader receives %.0f and sends %.0f messages a second. Of %,d requests,"
                         + " %,.0f waited for the tip, %,.0f of them over 5 ms%n%s",
-                mode,
                 rate,
                 leader.rise("tipfleet_coordinator_received_messages_total") / seconds,
                 leader.rise("tipfleet_coordinator_sent_messages_total") / seconds,

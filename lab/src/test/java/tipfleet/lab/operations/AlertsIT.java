@@ -42,9 +42,8 @@ class AlertsIT {
     @Test
     void runningNodesExportEveryMetricThatTheRulesUse() throws Exception {
         Set<String> unseen = new TreeSet<>(inRules("tipfleet_\\w+"));
-        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1)
-                        .with(Role.REPLICA, "--drills")
-                        .with(Role.COORDINATOR, "--min-copies", "1"));
+        try (LocalFleet fleet =
+                        LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1).with(Role.REPLICA, "--drills"));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             // Some series exist only after a refusal, or while the tip waits: so ask too early, then stall most
             // imports.

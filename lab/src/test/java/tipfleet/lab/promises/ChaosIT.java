@@ -8,15 +8,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.lab.chaos.Sandbox;
-import tipfleet.lab.fleet.InBothReadModes;
-import tipfleet.protocol.ReadMode;
 
-/** A short {@code tipfleet chaos} run in each read mode. For root, every kill is a power loss. A failed run's folder is kept, with its logs and timeline. */
+/** A short {@code tipfleet chaos} run . For root, every kill is a power loss. A failed run's folder is kept, with its logs and timeline. */
 @Tag("tools")
 @Tag("alone")
-@InBothReadModes
 class ChaosIT {
     private static final String SCRIPT = """
             kill replica for 5s + 1.3s pause leader for 4s
@@ -26,9 +22,6 @@ class ChaosIT {
             stop leader for 0s + 0s wipe feed for 0s + 0s damage replica for 0s
             pause ledger + 0s kill all for 0s
             """;
-
-    @Parameter
-    private ReadMode mode;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -44,8 +37,6 @@ class ChaosIT {
                 run,
                 "--script",
                 script,
-                "--tip-read",
-                mode,
                 "--replicas",
                 3,
                 "--rate",

@@ -11,59 +11,44 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.lab.record.Reply;
-import tipfleet.protocol.ReadMode;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The routes, statuses and files of the outside contract. The tests share one fleet, and each leaves it whole. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@InBothReadModes
 class ContractIT {
     private static final int FORK_WINDOW = 16;
     private static final int AHEAD_OF_TIP = 64;
-
-    @Parameter
-    private ReadMode mode;
 
     private HandLedger ledger;
     private UpFleet fleet;
     private Block tip;
 
-    @BeforeParameterizedClassInvocation(injectArguments = false)
+    @BeforeAll
     void up(@TempDir Path directory) throws IOException {
         ledger = new HandLedger();
-        fleet = new UpFleet(
-                directory.resolve("fleet"),
-                "--replicas",
-                2,
-                "--coordinators",
-                1,
-                "--ledger",
-                "none",
-                "--tip-read",
-                mode);
+        fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 2, "--coordinators", 1, "--ledger", "none");
         tip = ledger.first(7);
         fleet.publish(tip);
         grow(tip, FORK_WINDOW + 4);
     }
 
-    @AfterParameterizedClassInvocation(injectArguments = false)
+    @AfterAll
     void down() {
         fleet.close();
     }
@@ -184,7 +169,11 @@ class ContractIT {
         Block held = tip;
         Block head = tip;
         Block fork;
-        // With one of two replicas paused, no new block gets its two durable copies.
+        // With one of two replicas paused and the other's imports stalled, nobody gets a new block.
+        fleet.kill("replica-0");
+        fleet.restart("replica-0", "--drills");
+        query("/v1/tip");
+        fleet.stallImports("replica-0", Duration.ofMinutes(10));
         fleet.pause("replica-1");
         try {
             for (int i = 0; i < AHEAD_OF_TIP; i++) {
@@ -196,6 +185,7 @@ class ContractIT {
             fleet.publish(fork);
             assertThat(query("/v1/tip").at("/data/hash")).isEqualTo(held.hash());
         } finally {
+            fleet.stallImports("replica-0", Duration.ZERO);
             fleet.resume("replica-1");
         }
         grow(fork, 1);

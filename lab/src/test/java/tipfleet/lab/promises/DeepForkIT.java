@@ -8,18 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.promises.HandLedger.Block;
-import tipfleet.protocol.ReadMode;
 
 /** The way on from a fork deeper than the window, as docs/operations.md gives it. */
-@InBothReadModes
 class DeepForkIT {
     private final HandLedger ledger = new HandLedger();
-
-    @Parameter
-    private ReadMode mode;
 
     @TempDir
     private Path folder;
@@ -54,7 +47,6 @@ class DeepForkIT {
     }
 
     private UpFleet smallFleet(String name) throws IOException {
-        return new UpFleet(
-                folder.resolve(name), "--replicas", 1, "--coordinators", 1, "--ledger", "none", "--tip-read", mode);
+        return new UpFleet(folder.resolve(name), "--replicas", 1, "--coordinators", 1, "--ledger", "none");
     }
 }

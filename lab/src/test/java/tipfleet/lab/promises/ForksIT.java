@@ -10,34 +10,25 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.lab.check.Report;
 import tipfleet.lab.check.Verdict;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.lab.record.Publication;
 import tipfleet.lab.record.Reply;
-import tipfleet.protocol.ReadMode;
 
 /** P1 to P3 on real processes, with blocks posted one at a time through every kind of fork. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-@InBothReadModes
 class ForksIT {
     private static final int DEEPEST_FORK = 6;
     private static final int LOOKS_AT_EACH_TIP = 30;
-    private static final Duration LEASE = Duration.ofSeconds(2);
 
     private final HandLedger ledger = new HandLedger();
-
-    @Parameter
-    private ReadMode mode;
 
     private UpFleet fleet;
     private Readers readers;
@@ -45,8 +36,7 @@ class ForksIT {
     @Test
     void everyAnswerIsTheTipsThroughEveryKindOfForkAndNoneComesWithoutAQuorum(@TempDir Path directory)
             throws Exception {
-        try (var running = new UpFleet(
-                        directory.resolve("fleet"), "--replicas", 3, "--ledger", "none", "--tip-read", mode);
+        try (var running = new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none");
                 var reading = new Readers(directory.resolve("record"), running.replicas(), ledger)) {
             fleet = running;
             readers = reading;
@@ -64,7 +54,7 @@ class ForksIT {
 
             assertThat(report.anyBroken()).as(report.toString()).isFalse();
             assertThat(report.with(Verdict.Status.KEPT)).contains(P1, P2, SERVICE);
-            loseTheQuorumUnderAStream(tip, mode == ReadMode.LEASE ? LEASE : Duration.ZERO);
+            loseTheQuorumUnderAStream(tip);
         }
     }
 
@@ -97,7 +87,7 @@ class ForksIT {
         return grow(branches[1], 1);
     }
 
-    private void loseTheQuorumUnderAStream(Block tip, Duration lease) throws IOException, InterruptedException {
+    private void loseTheQuorumUnderAStream(Block tip) throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(fleet.url("replica-0").resolve("/v1/stream"))
                 .build();
         try (Stream<String> stream =
@@ -118,7 +108,7 @@ class ForksIT {
             for (String follower : followers) {
                 fleet.pause(follower);
             }
-            Thread.sleep(lease);
+
             assertAllRefuse();
             skipTo(lines, "event: unavailable");
 

@@ -9,28 +9,20 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.promises.HandLedger.Block;
-import tipfleet.protocol.ReadMode;
 
 /** P1 and P5 across restarts by each node's own {@code command}: with its data as it was, empty, and old. */
-@InBothReadModes
 class RestartsIT {
     private static final int PAST_THE_FORK_WINDOW = 20;
 
     private final HandLedger ledger = new HandLedger();
-
-    @Parameter
-    private ReadMode mode;
 
     private UpFleet fleet;
     private Block tip;
 
     @Test
     void noTipIsLostAndNoAnswerChangesWhateverDiskANodeComesBackWith(@TempDir Path directory) throws Exception {
-        try (var running =
-                new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none", "--tip-read", mode)) {
+        try (var running = new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none")) {
             fleet = running;
             tip = ledger.first(0);
             fleet.publishAndAwaitTip(tip);
@@ -71,8 +63,7 @@ class RestartsIT {
     @Test
     void twoOldCoordinatorDisksAndALaggingThirdGetTheirTipsBackFromTheReplicas(@TempDir Path directory)
             throws Exception {
-        try (var running =
-                new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none", "--tip-read", mode)) {
+        try (var running = new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none")) {
             fleet = running;
             tip = ledger.first(0);
             fleet.publishAndAwaitTip(tip);

@@ -19,6 +19,11 @@ import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tipfleet.lab.fleet.FreePorts;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.control.FleetFile;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Ports;
 import tools.jackson.databind.JsonNode;
 
 /** A fleet from {@code ./tipfleet up}, driven through nothing but what the outside contract names. */
@@ -196,6 +201,15 @@ final class UpFleet implements AutoCloseable {
 
     void resume(String id) throws IOException, InterruptedException {
         signal("CONT", id);
+    }
+
+    /** The replica must have been started with {@code --drills}. */
+    void stallImports(String id, Duration length) throws IOException, InterruptedException {
+        Endpoint internal = Ports.internal(new Endpoint(url(id).getHost(), url(id).getPort()));
+        try (ApiClient api = new ApiClient(Credentials.load(FleetFile.credentials(directory)))) {
+            URI stall = api.uri(internal, "/v1/drills/stall-imports?for=" + length.toMillis() + "ms");
+            api.post(stall, Map.of(), JsonNode.class, Http.PATIENCE);
+        }
     }
 
     private static boolean anyRuns(Path threads) throws IOException {

@@ -3,20 +3,31 @@ package tipfleet.lab.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.PollAnswer;
+import tipfleet.protocol.poll.PollReply;
+import tipfleet.protocol.poll.TipId;
 
 /** One start of a coordinator node. */
 final class CoordinatorHost extends Host implements Effects {
     final Coordinator coordinator;
+    final Front front;
     final List<SlowTip> slowTips = new ArrayList<>();
     private final RaftModel raft;
     private final Network network;
+    private final ArchiveModel archive;
     private int applied;
+
+    /** What it tells polls. It is silent from its start until it has caught up. */
+    private TipId started;
+
     private int isolations;
     private long ledTerm;
     private long obliviousUntil;
@@ -24,13 +35,25 @@ final class CoordinatorHost extends Host implements Effects {
     private long busyNanos;
 
     CoordinatorHost(String name, World world) {
-        super(name, world.scheduler, world.setup.worstClocks());
+        super(name, world.scheduler);
+        archive = world.archive;
+        front = new Front(this, world);
         raft = world.raft;
         network = world.network;
         coordinator = new Coordinator(world.setup.policy(), this);
     }
 
+    static String nameOf(int index) {
+        return "coordinator-" + index;
+    }
+
+    PollReply pollReply() {
+        return new PollReply(
+                started == null ? null : new PollAnswer(started, StartNumbers.NONE), raft.leader() == this, 1);
+    }
+
     void connect(ReplicaHost replica) {
+        replica.front.connect(this);
         class Connection {
             final Outbox<ToReplica> down = network.link(CoordinatorHost.this, replica, this::toReplica);
             final Outbox<ToCoordinator> up = network.link(replica, CoordinatorHost.this, this::toCoordinator);
@@ -63,7 +86,7 @@ final class CoordinatorHost extends Host implements Effects {
         obliviousUntil = 0;
         run(() -> {
             applyLog();
-            coordinator.elected(term, raft.doubt, raft.restart, clock());
+            coordinator.elected(term);
         });
     }
 
@@ -101,6 +124,21 @@ final class CoordinatorHost extends Host implements Effects {
     }
 
     @Override
+    public void writeRecord(long term, long number) {
+        archive.record(applied, () -> run(() -> coordinator.recordWritten(term, number, clock())));
+    }
+
+    @Override
+    public void pollTip() {
+        front.poll(result -> coordinator.polled(result.tip(), clock()));
+    }
+
+    @Override
+    public void chainOffered(StampedChain copy) {
+        throw new AssertionError("the model of Raft asks for no chains");
+    }
+
+    @Override
     public void peersChanged() {
         // Block transfer is modelled as a delay, so nobody needs sources.
     }
@@ -129,12 +167,13 @@ final class CoordinatorHost extends Host implements Effects {
 
     @Override
     long deadline() {
-        return coordinator.nextDeadlineNanos();
+        return Math.min(coordinator.nextDeadlineNanos(), front.deadline());
     }
 
     @Override
     void tick() {
         coordinator.tick(clock());
+        front.tick();
     }
 
     private void applyLog() {
@@ -145,5 +184,6 @@ final class CoordinatorHost extends Host implements Effects {
         while (applied < raft.log.size()) {
             coordinator.committed(raft.log.get(applied++), clock());
         }
+        started = raft.startedInThisGeneration();
     }
 }

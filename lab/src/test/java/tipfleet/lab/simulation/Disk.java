@@ -6,8 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.replica.Stock;
 
 /** A replica's store: block files over a base that only grows, and an archive of abandoned blocks. */
@@ -20,10 +20,10 @@ final class Disk {
     final Set<BlockInfo> archive = new HashSet<>();
     final List<BlockInfo> owed = new ArrayList<>();
     long applied;
-    Chain newestHeard = Chain.EMPTY;
+    StampedChain newestHeard = StampedChain.EMPTY;
 
     Stock stock(List<Settled> unapplied) {
-        return new Stock(applied, unapplied, Set.copyOf(files), List.copyOf(owed), newestHeard);
+        return new Stock(applied, unapplied, Set.copyOf(files), List.copyOf(owed), newestHeard.chain());
     }
 
     void sync(BlockInfo block) {

@@ -5,8 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import tipfleet.protocol.ReadMode;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.log.Command;
 
 /** What can go wrong. Each method causes a fault and returns its cure. */
@@ -40,7 +38,7 @@ final class Faults {
         ReplicaHost replica = scheduler.pick(world.replicas);
         CoordinatorHost leader = world.raft.leader();
         CoordinatorHost node = leader != null && scheduler.chance(0.8) ? leader : scheduler.pick(world.raft.nodes);
-        return switch (scheduler.random.nextInt(21)) {
+        return switch (scheduler.random.nextInt(26)) {
             case 0, 1, 2, 3 -> fail(replica);
             case 4, 5, 6 -> fail(node);
             case 7, 8 -> splitAround(node);
@@ -53,6 +51,9 @@ final class Faults {
             case 17 -> drain(replica);
             case 18 -> loseFeed();
             case 19 -> world.raft.stallDisks();
+            case 20, 21, 22 -> breakClock(scheduler.pick(List.of(replica, node, scheduler.pick(world.gateways))));
+            case 23 -> pause(scheduler.pick(world.gateways));
+            case 24 -> world.archive.goAway();
             default -> scheduler.chance(0.3) ? powerCut() : world.network.storm();
         };
     }
@@ -71,17 +72,27 @@ final class Faults {
         return index < 0 ? () -> {} : () -> world.restartCoordinator(index);
     }
 
-    /** In a fleet that only confirms, the clock may stop too. */
+    /** Half the time the clock stops too, as a virtual machine's does. */
     Runnable pause(Host host) {
         say("pause", host);
-        boolean frozen = host.isRunning() && !world.setup.readModes().contains(ReadMode.LEASE) && scheduler.chance(0.5);
-        long since = scheduler.now();
+        Runnable thaw = scheduler.chance(0.5) ? host.skewClock(0) : () -> {};
         host.pause();
         world.raft.membersChanged();
         return () -> {
-            host.resume(frozen ? scheduler.now() - since : 0);
+            thaw.run();
+            host.resume();
             world.raft.membersChanged();
         };
+    }
+
+    /** The clock freezes, runs at a wrong rate or jumps ahead, while its process goes on. */
+    Runnable breakClock(Host host) {
+        say("clock", host);
+        if (scheduler.chance(0.25)) {
+            host.jumpClock(scheduler.millis(0, 10_000));
+            return () -> {};
+        }
+        return host.skewClock(scheduler.pick(List.of(0.0, 0.2, 0.8, 1.2, 5.0)));
     }
 
     Runnable cutOff(ReplicaHost replica) {
@@ -177,16 +188,6 @@ final class Faults {
     /** Kills a range of the replicas, and returns their restarts. */
     List<Runnable> killReplicas(int from, int to) {
         return world.replicas.subList(from, to).stream().map(this::kill).toList();
-    }
-
-    /** Restarts every coordinator node with only the first {@code backup} entries of the log. */
-    void restoreCoordinators(int backup, boolean noticed) {
-        List<Runnable> restarts =
-                List.copyOf(world.raft.nodes).stream().map(this::kill).toList();
-        world.raft.forgetAfter(backup, noticed);
-        world.ledger.forgetLeader();
-        world.scheduler.runFor(3 * Timing.SECOND / 2);
-        restarts.forEach(Runnable::run);
     }
 
     Runnable loseFeed() {

@@ -8,17 +8,14 @@ import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.protocol.leader.FleetStatus.Wait;
-import tipfleet.protocol.log.Command;
 import tipfleet.protocol.replica.ImportPlan;
 
 /** Scripted runs of the simulated fleet. All times are simulated, so a busy machine changes nothing. */
@@ -29,7 +26,7 @@ class FleetStoriesTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5, 400})
     void oneStalledImporterDelaysTheTipByUnderHalfASecondAndReturns(int replicas) {
-        start(replicas, ReadMode.LEASE);
+        start(replicas);
         world.importTime = (replica, block) -> 0;
         long usualLag = lagOfNextBlock();
 
@@ -44,7 +41,7 @@ class FleetStoriesTest {
 
     @Test
     void tipWaitsAndSaysWhyWhenMostAreStuck() {
-        start(5, ReadMode.LEASE);
+        start(5);
         world.replicas.subList(0, 3).forEach(replica -> replica.importer.stall());
 
         world.publish(5);
@@ -61,7 +58,7 @@ class FleetStoriesTest {
 
     @Test
     void leaderAccountsForEachSlowTipAndNoOther() {
-        start(4, ReadMode.LEASE);
+        start(4);
         world.publish(3);
         world.replicas.subList(0, 2).forEach(replica -> replica.importer.stall());
         world.importTime = (replica, block) -> SECOND;
@@ -73,13 +70,13 @@ class FleetStoriesTest {
                 .singleElement()
                 .asString()
                 .matches("the tip waited 26\\d\\d ms for " + block
-                        + ": copies 10\\d\\d ms, stragglers 1600 ms, handover \\d+ ms;"
+                        + ": copies 10\\d\\d ms, stragglers 1600 ms, record \\d+ ms;"
                         + " went on without replica-\\d \\(benched\\), replica-\\d \\(benched\\)");
     }
 
     @Test
     void benchingNeverHalvesTheFleetTwice() {
-        start(8, ReadMode.LEASE);
+        start(8);
         world.replicas.subList(0, 4).forEach(replica -> replica.importer.stall());
         world.publish(2);
         assertThat(world.tipIsHead()).isTrue();
@@ -93,7 +90,7 @@ class FleetStoriesTest {
 
     @Test
     void ledgerThatForksConstantlyDoesNotShieldStuckReplicas() {
-        start(4, ReadMode.LEASE);
+        start(4);
         world.replicas.subList(0, 2).forEach(replica -> replica.importer.stall());
 
         world.ledger.extend();
@@ -107,7 +104,7 @@ class FleetStoriesTest {
 
     @Test
     void slowMachineStaysBenchedInsteadOfFlapping() {
-        start(5, ReadMode.LEASE);
+        start(5);
         world.importTime = (replica, block) -> (replica == 0 ? 1_500 : 50) * MILLISECOND;
 
         world.publish(50);
@@ -115,23 +112,48 @@ class FleetStoriesTest {
         assertThat(replica(0).benchings()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 1", "5, 3", "5, 4", "400, 399"})
+    void survivorsCarryTheTipOnHoweverFewTheyAre(int replicas, int dead) {
+        start(replicas);
+        faults.killReplicas(0, dead);
+
+        assertThat(lagOfNextBlock()).isLessThan(1_100);
+    }
+
     @Test
-    void loneSurvivorKeepsServingButOneCopyDoesNotMoveTheTip() {
-        start(3, ReadMode.LEASE);
-        Runnable restart = faults.kill(replica(0));
-        faults.kill(replica(1));
+    void goneNamesAreForgottenByThemselves() {
+        start(3);
+        faults.kill(replica(0));
+        world.scheduler.runFor(290 * SECOND);
+        assertThat(state(0)).isEqualTo(GONE);
 
-        world.publish(3);
+        world.scheduler.runFor(20 * SECOND);
 
-        assertThat(world.status().leading().waitingFor()).isEqualTo(Wait.COPIES);
-        assertThat(replica(2).isReady()).isTrue();
-        restart.run();
-        assertThat(world.scheduler.runUntil(world::tipIsHead, 3 * SECOND)).isTrue();
+        assertThat(world.status().replicas())
+                .extracting(FleetStatus.Replica::id)
+                .containsExactly("replica-1", "replica-2");
+    }
+
+    @Test
+    void anAbsentArchiveDelaysOneTipByAQuarterOfASecondAndNoOther() {
+        start(3);
+        Runnable cure = world.archive.goAway();
+
+        assertThat(lagOfNextBlock()).isBetween(250L, 400L);
+        assertThat(lagOfNextBlock()).isLessThan(150);
+        assertThat(world.status().leading().unrecordedNanos()).isGreaterThan(3 * SECOND);
+
+        cure.run();
+        world.scheduler.runFor(SECOND);
+        assertThat(world.status().leading().unrecordedNanos()).isZero();
+        world.archive.goAway();
+        assertThat(lagOfNextBlock()).isBetween(250L, 400L);
     }
 
     @Test
     void heldTipBoundsRetentionAndTheFleetCatchesUpAfterwards() {
-        start(3, ReadMode.LEASE);
+        start(3);
         world.publish(20);
         List<Runnable> cures =
                 List.of(replica(0).importer.stall(), replica(1).importer.stall());
@@ -151,7 +173,7 @@ class FleetStoriesTest {
 
     @Test
     void holdersOfASuccessorCarryOnWhenTheTipsHoldersAreGone() {
-        start(4, ReadMode.LEASE);
+        start(4);
         List<Runnable> cures =
                 List.of(replica(2).importer.stall(), replica(3).importer.stall());
         BlockInfo lostTip = world.publish(1).getFirst();
@@ -173,46 +195,8 @@ class FleetStoriesTest {
     }
 
     @Test
-    void tipDoesNotGoDownToABranchThatIsStillBeingImported() {
-        long epoch = forkThatTakesLongToImport(() -> {});
-
-        assertThat(world.status().leading().waitingFor()).isEqualTo(Wait.REST_OF_FORK);
-        world.awaitCalm(2 * SECOND);
-        assertThat(world.raft.chain().epoch()).isEqualTo(epoch + 1);
-    }
-
-    @Test
-    void tipGoesDownAtOnceInTheFiveSecondsAfterAReplicaFails() {
-        long epoch = forkThatTakesLongToImport(() -> new Faults(world).kill(replica(2)));
-
-        assertThat(world.raft.chain().epoch()).isEqualTo(epoch + 1);
-    }
-
-    /** The last leader may have seen a replica fail just before. */
-    @Test
-    void tipGoesDownAtOnceInTheFiveSecondsAfterAnElection() {
-        long epoch = forkThatTakesLongToImport(() -> world.raft.elect());
-
-        assertThat(world.raft.chain().epoch()).isEqualTo(epoch + 1);
-    }
-
-    /** Returns the epoch before the fork, 4.5 s after the fault, when all hold the first of its three blocks. */
-    private long forkThatTakesLongToImport(Runnable fault) {
-        start(3, ReadMode.LEASE);
-        world.publish(5);
-        world.scheduler.runFor(5 * SECOND);
-        long epoch = world.raft.chain().epoch();
-        world.importTime = (_, _) -> 600 * MILLISECOND;
-        fault.run();
-        world.scheduler.runFor(3_500 * MILLISECOND);
-        world.ledger.fork(3, 3);
-        world.scheduler.runFor(SECOND);
-        return epoch;
-    }
-
-    @Test
     void shorterForkBecomesTheTipWithoutWaitingForMore() {
-        start(3, ReadMode.LEASE);
+        start(3);
         world.publish(5);
         world.scheduler.runFor(5 * SECOND);
         world.importTime = (_, _) -> 50 * MILLISECOND;
@@ -223,10 +207,9 @@ class FleetStoriesTest {
         assertThat(world.raft.chain().tip().block().height()).isEqualTo(103);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void drainedReplicaRefusesAcrossRestartsUntilItIsUndrained(ReadMode mode) {
-        start(3, mode);
+    @Test
+    void drainedReplicaRefusesAcrossRestartsUntilItIsUndrained() {
+        start(3);
 
         Runnable undrain = faults.drain(replica(0));
         faults.kill(replica(0)).run();
@@ -240,7 +223,7 @@ class FleetStoriesTest {
 
     @Test
     void replicaThatLeavesHoldsNothingBack() {
-        start(3, ReadMode.LEASE);
+        start(3);
 
         faults.leave(replica(0));
 
@@ -251,7 +234,7 @@ class FleetStoriesTest {
 
     @Test
     void secondProcessWithTheSameIdIsRefusedWhileTheFirstLives() {
-        start(3, ReadMode.LEASE);
+        start(3);
 
         ReplicaHost twin = world.newReplica(0, replica(0).disk.copy());
         world.publish(2);
@@ -262,10 +245,9 @@ class FleetStoriesTest {
         assertThat(world.scheduler.runUntil(twin::isReady, 2 * SECOND)).isTrue();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void wholeFleetRestartsAtTheSameTipWithoutTheLedger(ReadMode mode) {
-        start(4, mode);
+    @Test
+    void wholeFleetRestartsAtTheSameTipWithoutTheLedger() {
+        start(4);
         BlockInfo last = world.publish(20).getLast();
 
         faults.loseFeed();
@@ -278,9 +260,9 @@ class FleetStoriesTest {
 
     @Test
     void wholeFleetRestartsWhileEveryReplicaIsFarBehindWithItsMerges() {
-        Setup usual = Setup.of(3, ReadMode.LEASE);
+        Setup usual = Setup.of(3);
         ImportPlan.Limits roomy = new ImportPlan.Limits(16, 1_000 * Ledger.BLOCK_BYTES);
-        world = World.serving(new Setup(3, 3, usual.readModes(), usual.policy(), roomy, false, SECOND), 1);
+        world = World.serving(new Setup(3, 3, usual.policy(), roomy, SECOND), 1);
         world.replicas.forEach(replica -> replica.importer.stopMerging());
         world.publish(150);
 
@@ -292,29 +274,22 @@ class FleetStoriesTest {
     }
 
     @Test
-    void fleetThatOnlyConfirmsSchedulesNothing() {
-        start(3, ReadMode.CONFIRM);
+    void aLeadersFailureRefusesNoReadAndDelaysNoneForLong() {
+        for (long seed = 0; seed < 100; seed++) {
+            world = World.serving(Setup.of(5).withQueryGap(20 * MILLISECOND), seed);
+            world.publish(1);
+            world.clients.watch(_ -> true);
+            world.scheduler.after(world.scheduler.millis(0, 2_000), new Faults(world)::failLeader);
+            world.publish(3);
 
-        world.publish(5);
-
-        assertThat(world.raft.log)
-                .filteredOn(Command.MoveTip.class::isInstance)
-                .hasSize(6)
-                .allMatch(command -> ((Command.MoveTip) command).startsInNanos() == 0);
-    }
-
-    @Test
-    void leaderFailureIsInvisibleToLeasedReadsNineTimesInTen() {
-        List<HandoverStudy.Failover> trials =
-                LongStream.range(0, 100).mapToObj(HandoverStudy::failover).toList();
-
-        assertThat(trials).allMatch(trial -> trial.refusals() == 0 && trial.longestWaitMillis() < 1_000);
-        assertThat(trials).filteredOn(HandoverStudy.Failover::wasInvisible).hasSizeGreaterThanOrEqualTo(90);
+            assertThat(world.clients.refusals()).as("seed %d", seed).isZero();
+            assertThat(world.clients.waitNanos().getMaxValue()).isLessThan(600 * MILLISECOND);
+        }
     }
 
     @Test
     void stormsMakeFewLogEntries() {
-        start(1_500, ReadMode.LEASE);
+        start(1_500);
 
         faults.kill(world.raft.leader());
         world.replicas.subList(0, 500).forEach(ReplicaHost::kill);
@@ -324,8 +299,8 @@ class FleetStoriesTest {
         assertThat(world.raft.log).hasSizeLessThan(25);
     }
 
-    private void start(int replicas, ReadMode mode) {
-        world = World.serving(Setup.of(replicas, mode).withQueryGap(SECOND), 1);
+    private void start(int replicas) {
+        world = World.serving(Setup.of(replicas).withQueryGap(SECOND), 1);
         faults = new Faults(world);
         world.scheduler.runFor(SECOND);
     }

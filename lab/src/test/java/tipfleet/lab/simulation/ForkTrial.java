@@ -7,7 +7,6 @@ import static tipfleet.protocol.Timing.SECOND;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.chain.BlockInfo;
 
 /**
@@ -20,19 +19,11 @@ class ForkTrial implements LongFunction<Optional<String>> {
     private static final long STEP = 5 * MILLISECOND;
     private static final long LENGTH = 10 * SECOND;
 
-    /** Begins long after the first election, so that the leader is patient with lower branches until a fault shows. */
-    static final class AfterCalm extends ForkTrial {
-        @Override
-        long calm() {
-            return 5 * SECOND;
-        }
-    }
-
     /** Two replicas stick, and just before their grace ends a deep fork comes that takes long to import. */
     static final class Late implements LongFunction<Optional<String>> {
         @Override
         public Optional<String> apply(long seed) {
-            World world = World.serving(Setup.of(5, ReadMode.LEASE).withQueryGap(SECOND), seed);
+            World world = World.serving(Setup.of(5).withQueryGap(SECOND), seed);
             Scheduler scheduler = world.scheduler;
             world.publish(7);
             scheduler.runFor(5 * SECOND);
@@ -48,10 +39,6 @@ class ForkTrial implements LongFunction<Optional<String>> {
         }
     }
 
-    long calm() {
-        return 0;
-    }
-
     @Override
     public Optional<String> apply(long seed) {
         return Violation.of(() -> run(seed));
@@ -59,12 +46,10 @@ class ForkTrial implements LongFunction<Optional<String>> {
 
     /** Returns the longest such standstill. */
     long run(long seed) {
-        World world =
-                World.serving(Setup.of(3 + (int) (seed % 4), ReadMode.LEASE).withQueryGap(SECOND), seed);
+        World world = World.serving(Setup.of(3 + (int) (seed % 4)).withQueryGap(SECOND), seed);
         Scheduler scheduler = world.scheduler;
         Faults faults = new Faults(world);
         world.publish(7);
-        scheduler.runFor(calm());
 
         int usual = scheduler.pick(List.of(50, 400, 900));
         int slowest = scheduler.pick(List.of(usual, 3 * usual));
@@ -102,7 +87,7 @@ class ForkTrial implements LongFunction<Optional<String>> {
         long epoch = 0;
         for (long time = 0; time < LENGTH; time += STEP) {
             world.scheduler.runFor(STEP);
-            world.replicas.forEach(ReplicaHost::reportPermit);
+
             long served = world.promises.newestEpoch();
             waited = served > epoch ? 0 : waited;
             epoch = served;
@@ -120,7 +105,7 @@ class ForkTrial implements LongFunction<Optional<String>> {
             long holders = world.replicas.stream()
                     .filter(replica -> replica != victim && replica.disk.hasDurably(block))
                     .count();
-            return holders >= 2 && 2 * holders >= world.replicas.size() - (victim.isRunning() ? 0 : 1);
+            return holders >= 1 && 2 * holders >= world.replicas.size() - (victim.isRunning() ? 0 : 1);
         });
     }
 }

@@ -4,18 +4,20 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import tipfleet.protocol.Timing;
 
-/** One process with one thread, a timer and a drifting clock. It can be paused, and killed for good. */
+/** One process with one thread, a timer and a clock that may drift, freeze or jump. It can be paused, and killed for good. */
 abstract class Host {
-    /** Two clocks at opposite extremes differ by just under the 0.2% that the protocol allows. */
-    private static final double MAX_DRIFT = 0.00099;
+    private static final double USUAL_DRIFT = 0.00005;
 
     private static final long TIMER_SLACK = 50_000;
 
     final String name;
     final Scheduler scheduler;
-    private final double rate;
+    private final double usualRate;
     private final Queue<Runnable> backlog = new ArrayDeque<>();
-    private long clockOffset;
+    private double rate;
+    private long readingAtChange;
+    private long changedAt;
+    private long lostNanos;
     private long timerAt = Timing.NEVER;
     private int pauses;
     private boolean alive = true;
@@ -23,12 +25,13 @@ abstract class Host {
     /** When this host's network card has sent everything given to it. */
     long sendingUntil;
 
-    Host(String name, Scheduler scheduler, boolean worstClocks) {
+    Host(String name, Scheduler scheduler) {
         this.name = name;
         this.scheduler = scheduler;
-        double drift = worstClocks ? MAX_DRIFT : 0.00005;
-        rate = 1 + drift * (scheduler.random.nextInt(3) - 1);
-        clockOffset = scheduler.random.nextLong(1_000 * Timing.SECOND);
+        usualRate = 1 + USUAL_DRIFT * (scheduler.random.nextInt(3) - 1);
+        rate = usualRate;
+        readingAtChange = scheduler.random.nextLong(1_000 * Timing.SECOND);
+        changedAt = scheduler.now();
     }
 
     abstract long deadline();
@@ -36,12 +39,23 @@ abstract class Host {
     abstract void tick();
 
     long clock() {
-        return clockOffset + (long) (scheduler.now() * rate);
+        return readingAtChange + (long) ((scheduler.now() - changedAt) * rate);
     }
 
-    /** The true time at which the clock reads this. */
-    long trueTime(long reading) {
-        return (long) Math.ceil((reading - clockOffset) / rate);
+    /** Runs the clock at this rate, which may be 0. Returns the cure. */
+    Runnable skewClock(double newRate) {
+        setRate(newRate);
+        return () -> setRate(usualRate);
+    }
+
+    void jumpClock(long nanos) {
+        readingAtChange += nanos;
+        run(() -> {});
+    }
+
+    /** How much time the clock has ever missed. A refusal may be that much later than promised. */
+    long lostNanos() {
+        return lostNanos + (rate < 0.999 ? scheduler.now() - changedAt : 0);
     }
 
     /** Runs the action on this host's thread: now, or when it resumes, or never. */
@@ -62,9 +76,7 @@ abstract class Host {
         pauses++;
     }
 
-    /** Resumes, with a clock that missed {@code frozenNanos}. */
-    void resume(long frozenNanos) {
-        clockOffset -= frozenNanos;
+    void resume() {
         pauses--;
         while (isRunning() && !backlog.isEmpty()) {
             run(backlog.remove());
@@ -83,12 +95,22 @@ abstract class Host {
         return alive && pauses == 0;
     }
 
+    private void setRate(double newRate) {
+        lostNanos = lostNanos();
+        readingAtChange = clock();
+        changedAt = scheduler.now();
+        rate = newRate;
+        run(() -> {});
+    }
+
     private void armTimer() {
         long deadline = deadline();
-        if (!alive || deadline >= Timing.NEVER) {
+        if (!alive || deadline >= Timing.NEVER || (rate == 0 && deadline > clock())) {
             return;
         }
-        long at = Math.max(trueTime(deadline), scheduler.now()) + TIMER_SLACK;
+        long at = scheduler.now()
+                + (deadline <= clock() ? 0 : (long) Math.ceil((deadline - clock()) / rate))
+                + TIMER_SLACK;
         if (at < timerAt) {
             timerAt = at;
             scheduler.at(at, () -> {

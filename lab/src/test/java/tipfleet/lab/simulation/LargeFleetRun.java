@@ -5,7 +5,6 @@ import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.Optional;
 import java.util.function.LongFunction;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.chain.BlockInfo;
 
 /** A block must reach clients within 3 s in a large fleet, in which someone is always in a short pause. */
@@ -15,7 +14,7 @@ final class LargeFleetRun implements LongFunction<Optional<String>> {
         world.scheduler.after(world.scheduler.exponential(meanGap / world.replicas.size()), () -> {
             ReplicaHost replica = world.scheduler.pick(world.replicas);
             replica.pause();
-            world.scheduler.after(world.scheduler.millis(20, 200), () -> replica.resume(0));
+            world.scheduler.after(world.scheduler.millis(20, 200), replica::resume);
             jitter(world, meanGap);
         });
     }
@@ -23,7 +22,7 @@ final class LargeFleetRun implements LongFunction<Optional<String>> {
     @Override
     public Optional<String> apply(long seed) {
         return Violation.of(() -> {
-            World world = World.serving(Setup.of(1_000, ReadMode.LEASE).withQueryGap(SECOND), seed);
+            World world = World.serving(Setup.of(1_000).withQueryGap(SECOND), seed);
             jitter(world, 10 * SECOND);
             BlockInfo block = world.ledger.extend();
             world.scheduler.runFor(3_100 * MILLISECOND);

@@ -4,7 +4,6 @@ import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
 import java.io.PrintStream;
-import tipfleet.protocol.ReadMode;
 
 /** What a fleet's size costs the leader: real time in the coordinator's code, messages, and log entries in storms. */
 final class LeaderCostStudy {
@@ -23,7 +22,7 @@ final class LeaderCostStudy {
     }
 
     private static String row(int replicas) {
-        World world = World.serving(Setup.of(replicas, ReadMode.LEASE).withQueryGap(100 * SECOND), 1);
+        World world = World.serving(Setup.of(replicas).withQueryGap(100 * SECOND), 1);
         int joining = world.raft.log.size();
         world.importTime = (replica, block) -> 0;
 

@@ -32,8 +32,7 @@ final class Ledger {
     private final Queue<BlockInfo> unregistered = new ArrayDeque<>();
     private BlockInfo head;
     private long term;
-    private int replicaCount;
-    private long chainVersion;
+
     private Runnable subscribe = () -> {};
     private Runnable register = () -> {};
 
@@ -56,18 +55,6 @@ final class Ledger {
     /** Follows the next leader, whatever its term, as the feed does once its links have closed. */
     void forgetLeader() {
         term = 0;
-    }
-
-    /** The feed starts again on an empty folder. */
-    void loseFolder() {
-        replicaCount = 0;
-        chainVersion = 0;
-    }
-
-    /** The feed's folder goes back to when the chain was this one. */
-    void rollBackTo(Chain chain) {
-        replicaCount = chain.replicas();
-        chainVersion = chain.version();
     }
 
     BlockInfo extend() {
@@ -133,20 +120,22 @@ final class Ledger {
             subscribe = () -> {
                 if (world.feedOutages == 0) {
                     subscribe = () -> {};
-                    FromFeed subscription = new FromFeed.Subscribe(SELF, replicaCount, chainVersion, false);
-                    node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, subscription));
+                    FromFeed subscription = new FromFeed.Subscribe(SELF);
+                    node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, subscription, node.clock()));
                 }
             };
             subscribe.run();
             register = () -> {
                 BlockInfo next = unregistered.peek();
                 if (next != null) {
-                    node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, new FromFeed.Register(next)));
+                    node.after(
+                            MILLISECOND,
+                            () -> node.coordinator.fromFeed(link, new FromFeed.Register(next), node.clock()));
                 }
             };
             register.run();
         } else if (message instanceof ToFeed.ChainChanged changed && changed.term() >= term && world.feedOutages == 0) {
-            chainVersion = changed.update().toVersion();
+            world.promises.announced(changed.servedEpoch());
         } else if (message instanceof ToFeed.Judged judged && judged.block().equals(unregistered.peek())) {
             judged(judged.verdict());
         }
@@ -155,7 +144,6 @@ final class Ledger {
     private void judged(Verdict verdict) {
         switch (verdict) {
             case REGISTERED, KNOWN -> {
-                replicaCount = world.raft.chain().replicas();
                 unregistered.remove();
                 register.run();
             }

@@ -10,147 +10,106 @@ import tipfleet.testing.Mutant.Edit;
 
 /** Mistakes that the checkers must notice. Each takes one rule out of the real source. */
 enum PlantedBug {
-    LEASE_COUNTED_FROM_RECEIPT(replica(
-            "Reads",
-            "notBefore, clock.earliest(grant.until())",
-            "notBefore, now + Timing.atLeast(grant.until() - grant.stamp())")),
-    NO_DRIFT_ALLOWANCE(new Edit("protocol.Timing", "DRIFT_DIVISOR = 500", "DRIFT_DIVISOR = Long.MAX_VALUE")),
-    TIP_ENTRY_OUTLIVES_ITS_TERM(new Edit("protocol.log.ReplicatedState", "move.term() == term &&", "")),
-    REMOVAL_OUTLIVES_ITS_TERM(new Edit("protocol.log.ReplicatedState", "batch.term() == term", "true")),
-    LATE_GRANT_ACCEPTED(replica("LeaderContact", "grant.sequence() <= lastGrant ||", "")),
-    LATE_ACKNOWLEDGEMENT_ACCEPTED(leader("GrantedLease", "sequence >= lastCut", "true")),
-    FULL_GRANT_TO_A_JOINER_IN_MID_CUT(
-            leader("Grants", "Math.min(cap,", "Math.min(member.lease.end() < now ? Timing.NEVER : cap,")),
-    FULL_GRANT_TO_A_RENEWAL_IN_MID_CUT(leader(
-            "Grants",
-            "send(member, needsCopy ? new ChainUpdate.Copy(log.chain()) : update, now);",
-            "long old = cap; cap = Timing.NEVER;"
-                    + "send(member, needsCopy ? new ChainUpdate.Copy(log.chain()) : update, now); cap = old;")),
-    GRANT_WHILE_REMOVAL_IS_UNCOMMITTED(leader(
-            "Grants",
-            "ReplicaState state = joining",
-            "ReplicaState state = member.committedState == ReplicaState.SERVING ? ReplicaState.SERVING : joining")),
-    NEW_LEADER_SKIPS_THE_WAIT_FOR_F(
-            leader("Grants", "this.notBefore = log.tipStartsBy()", "this.notBefore = Timing.LONG_AGO")),
-    NEW_LEADER_SKIPS_INHERITED_LEASES(leader("Fleet", "electedAt + Timing.atMost(Timing.LEASE)", "electedAt")),
-    NEW_LEADER_SKIPS_LEASES_OF_THE_REMOVED(leader("Fleet", "log.lingeringLeaseEnd(entry.id())", "electedAt")),
-    NO_QUORUM_ROUND(leader("Grants", "effects.startRound(term, ++round);", "roundConfirmed(++round, now);")),
-    HANDOVER_ABORTED_FOR_A_SLOW_REPLICA(LargeFleetRun.class, Rival.ABORT.edits),
+    MERGING_TOO_EARLY(
+            "P1",
+            new Edit(
+                    "lab.simulation.Importer",
+                    "unapplied = plan.unapplied();",
+                    "unapplied = plan.unapplied();"
+                            + "chain.blocks().stream().map(entry -> entry.block()).filter(disk.files::contains).forEach(disk.base::add);")),
+    READ_PROVED_BY_AN_EARLIER_POLL(
+            "P2", poll("TipPoller", "return sent + 1;", "return waiting.isEmpty() ? sent + 1 : sent;")),
+    ONE_NODE_IS_A_PROOF("P2", poll("AgreeingNodes", "== all.size() / 2 + 1", "== 1")),
+    DIFFERENT_REPLIES_ARE_A_PROOF("P2", poll("AgreeingNodes", "|| (tip != null && !tip.equals(answer.tip()))", "")),
+    OLD_REPLY_COMPLETES_A_POLL(
+            "P2",
+            poll("AgreeingNodes", "long poll = Long.MAX_VALUE;", "long poll = 0;"),
+            poll("AgreeingNodes", "Math.min(poll,", "Math.max(poll,")),
+    GATEWAY_DOES_NOT_WAIT_FOR_ITS_POLL(
+            "P2", new Edit("lab.simulation.GatewayHost", "proved != null && answer instanceof", "answer instanceof")),
+    NAMED_TIP_TAKEN_FOR_THE_LAST_CHOICE(
+            "P2", replica("Standing", "Confirmed(tips.get(index))", "Confirmed(tips.getLast())")),
+    TIP_ANNOUNCED_BEFORE_IT_IS_PROVED(
+            "P2", leader("Coordinator", "log.chain(), served.epoch());", "log.chain(), log.chain().epoch());")),
+    STEP_BACK_TO_THE_COMMON_ANCESTOR(
+            "P2",
+            new Edit(
+                    "protocol.chain.Chain",
+                    ".filter(entry -> entry.order() > tipOrder) .filter(entry -> !entry.skipped())",
+                    ".filter(entry -> entry.order() > tipOrder || !headBranch().containsAll(tipBranch()))"),
+            new Edit("protocol.chain.Chain", "next.order() <= tipOrder() ||", "")),
+    NO_LEASE_FOR_NAMED_BLOCKS("P3", new Edit("protocol.Timing", "LEASE = 1_600", "LEASE = 16_000")),
+    LAST_TIP_DROPPED_AT_THE_CHOICE("P3", replica("RecentTips", "tips.size() > MOST_KEPT", "tips.size() > 1")),
+    POLL_NEVER_GIVES_UP("P3", poll("TipPoller", "MAX_WAIT = 700", "MAX_WAIT = 70_000")),
     DEAF_REPLICA_RENEWS_FOR_EVER(
+            "P4",
             leader("Leader", "thisTerm && now - renewal.heardStamp() < Timing.SILENCE", "thisTerm"),
             leader(
                     "Leader",
                     "member.report(link, renewal);",
                     "member.report(link, renewal); member.heardStamp = now;")),
-    SILENCE_LOGGED_ONLY_WHEN_A_LONG_LEASE_ENDS(
-            new Edit("protocol.Timing", "LEASE = 1_200", "LEASE = 1_500"),
-            new Edit("protocol.Timing", "SILENCE = 3 * RENEWAL_INTERVAL", "SILENCE = LEASE + RENEWAL_INTERVAL")),
-    NEW_LEADER_RESTARTS_THE_LONG_GRACE(leader("Stragglers", "Math.min(pace, inheritedHead)", "0")),
-    FORK_RESTARTS_THE_WAIT_FOR_A_LOWER_BRANCH(
-            ForkTrial.Late.class,
-            List.of(leader(
-                    "Replay",
-                    "before.successors().isEmpty() ? now",
-                    "before.headBranch().containsAll(before.tipBranch()) ? now"))),
-    CACHED_TIP(
-            replica("Reads", "mode == ReadMode.LEASE", "true"),
+    SILENCE_AS_LONG_AS_A_LEASE("P4", new Edit("protocol.Timing", "SILENCE = 3 * RENEWAL_INTERVAL", "SILENCE = LEASE")),
+    NEW_LEADER_RESTARTS_THE_LONG_GRACE("P4", leader("Stragglers", "Math.min(pace, inheritedHead)", "0")),
+    NEW_LEADER_LEAVES_A_CHOICE_UNSTARTED(
+            "P4", leader("TipChange", "log.state().isStarted() ?", "log.chain().tip() != null ?")),
+    ONLY_REPLICAS_COUNT_AS_COPIES(
+            "P4", leader("Census", "long heldByOne = live.heldBy(1);", "long heldByOne = durable;")),
+    TIP_WAITS_FOR_AN_ABSENT_ARCHIVE(
+            "P4", new Edit("protocol.Timing", "RECORD_PATIENCE = 250", "RECORD_PATIENCE = 25_000")),
+    REFUSING_EVERYTHING(
+            "P4",
             replica(
-                    "Reads",
-                    "new ReadPermit(tip, notBefore, clock.earliest(grant.until()))",
-                    "new ReadPermit(tip, now, now + 100 * Timing.MILLISECOND)")),
-    READ_CONFIRMED_BY_AN_EARLIER_RENEWAL(replica("WaitingReads", "batch.renewal() <= due.renewal()", "true")),
-    STEP_BACK_TO_THE_COMMON_ANCESTOR(
-            new Edit(
-                    "protocol.chain.Chain",
-                    "headBranch().stream().filter(entry -> entry.order() > tipOrder)",
-                    "headBranch().stream().filter(entry -> entry.order() > tipOrder || !headBranch().containsAll(tipBranch()))"),
-            new Edit("protocol.chain.Chain", "next.order() <= tipOrder() ||", ""),
-            leader(
-                    "ForkPatience",
-                    "tip == null || next.height()",
-                    "tip == null || next.order() < log.tipOrder() || next.height()")),
-    HOLDING_BEFORE_FSYNC(new Edit(
-            "lab.simulation.Importer",
-            "disk.unsynced.add(block); host.after(host.scheduler.millis(1, 30),",
-            "disk.unsynced.add(block); disk.files.add(block); plan(); host.onDeath(() -> { if (fetching) disk.files.remove(block); });"
-                    + "host.after(host.scheduler.millis(1, 300),")),
-    MERGING_TOO_EARLY(
+                    "ReplicaSession",
+                    "holdsTip() ? null : Refusal.CATCHING_UP",
+                    "holdsTip() ? Refusal.CUT_OFF : Refusal.CATCHING_UP")),
+    HOLDING_BEFORE_FSYNC(
+            "P5",
             new Edit(
                     "lab.simulation.Importer",
-                    "unapplied = plan.unapplied();",
-                    "unapplied = plan.unapplied();"
-                            + "chain.tipBranch().stream().map(entry -> entry.block()).filter(disk.files::contains).forEach(disk.base::add);")),
-    DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN(replica("ImportPlan", "chain.version() == 0 ||", "")),
+                    "disk.unsynced.add(block); host.after(host.scheduler.millis(1, 30),",
+                    "disk.unsynced.add(block); disk.files.add(block); plan(); host.onDeath(() -> { if (fetching) disk.files.remove(block); });"
+                            + "host.after(host.scheduler.millis(1, 300),")),
     DISCARDING_ABANDONED_TIPS(
+            "P5",
             replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()")),
-    COPIED_LOG_TRUSTED(
-            RestoreTrial.class,
-            List.of(new Edit("protocol.log.ReplicatedState", "inDoubt |= begin.doubt() > doubtEndedIn;", ""))),
-    ROLL_CALL_SKIPS_THOSE_WHO_JOINED_SINCE(
-            RestoreTrial.class, List.of(leader("RollCall", "log.chain().replicas()", "0"))),
-    ROLL_CALL_IGNORES_THE_FEEDS_COUNT(
-            RestoreTrial.class, List.of(leader("RollCall", "Math.max(countedByFeed, feed.replicas())", "0"))),
-    FEED_THAT_HAS_SEEN_MORE_IGNORED(
-            RestoreTrial.Rollback.class, List.of(leader("RollCall", "feed.chainVersion() > chain.version()", "false"))),
-    NO_WITNESS_AFTER_A_RESTART(
-            RestoreTrial.Rollback.class, List.of(leader("RollCall", "restart <= log.state().trustedIn()", "true"))),
-    TIP_WITHOUT_A_QUORUM(QuorumTrial.class, List.of(leader("Census", "quorum() == 0", "true"))),
-    NO_MAJORITY_AFTER_A_RESTART(QuorumTrial.class, List.of(leader("Majority", "policy.minShare() == 0", "true"))),
-    FLEET_SIZE_IGNORED(QuorumTrial.class, List.of(leader("Majority", "policy.fleetSize()", "0"))),
-    LAST_TIP_NOT_PRESUMED(
-            RestoreTrial.class, List.of(leader("RollCall", "heldBy.values().forEach(held::addAll);", ""))),
-    HOLDING_BEFORE_THE_CHAIN_IS_STORED(RestoreTrial.class, List.of(replica("ImportPlan", "findable && ", ""))),
-    REFUSING_EVERYTHING(replica(
-            "ReplicaSession",
-            "holdsTip() ? null : Refusal.CATCHING_UP",
-            "holdsTip() ? Refusal.CUT_OFF : Refusal.CATCHING_UP"));
+    CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { writeRecord(now); }", ""));
 
+    private final String promise;
     private final Class<? extends LongFunction<Optional<String>>> run;
 
     @SuppressWarnings("ImmutableEnumChecker")
     private final List<Edit> edits;
 
-    PlantedBug(Edit... edits) {
-        this(Scenario.Run.class, List.of(edits));
+    PlantedBug(String promise, Edit... edits) {
+        this(promise, Scenario.Run.class, edits);
     }
 
-    PlantedBug(Class<? extends LongFunction<Optional<String>>> run, List<Edit> edits) {
+    PlantedBug(String promise, Class<? extends LongFunction<Optional<String>>> run, Edit... edits) {
+        this.promise = promise;
         this.run = run;
-        this.edits = edits;
+        this.edits = List.of(edits);
     }
 
     /** What the checkers said in each of these seeds that they failed. The stream is lazy. */
     Stream<String> failures(long seeds) {
         LongFunction<Optional<String>> mutated = new Mutant(edits).instantiate(run);
-        return LongStream.range(0, run == LargeFleetRun.class ? Math.min(seeds, 10) : seeds)
-                .mapToObj(mutated)
-                .flatMap(Optional::stream);
+        return LongStream.range(0, seeds).mapToObj(mutated).flatMap(Optional::stream);
     }
 
     /** The promise whose checker must notice. */
     String promise() {
-        return switch (this) {
-            case MERGING_TOO_EARLY -> "P1";
-            case READ_CONFIRMED_BY_AN_EARLIER_RENEWAL -> "P3";
-            case HANDOVER_ABORTED_FOR_A_SLOW_REPLICA,
-                    DEAF_REPLICA_RENEWS_FOR_EVER,
-                    SILENCE_LOGGED_ONLY_WHEN_A_LONG_LEASE_ENDS,
-                    NEW_LEADER_RESTARTS_THE_LONG_GRACE,
-                    FORK_RESTARTS_THE_WAIT_FOR_A_LOWER_BRANCH,
-                    REFUSING_EVERYTHING -> "P4";
-            case HOLDING_BEFORE_FSYNC,
-                    HOLDING_BEFORE_THE_CHAIN_IS_STORED,
-                    DISCARDING_BEFORE_THE_CHAIN_IS_KNOWN,
-                    DISCARDING_ABANDONED_TIPS -> "P5";
-            default -> "P2";
-        };
+        return promise;
     }
 
     static Edit leader(String className, String code, String replacement) {
         return new Edit("protocol.leader." + className, code, replacement);
     }
 
-    static Edit replica(String className, String code, String replacement) {
+    private static Edit replica(String className, String code, String replacement) {
         return new Edit("protocol.replica." + className, code, replacement);
+    }
+
+    private static Edit poll(String className, String code, String replacement) {
+        return new Edit("protocol.poll." + className, code, replacement);
     }
 }

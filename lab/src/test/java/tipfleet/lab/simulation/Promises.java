@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -18,8 +17,6 @@ import tipfleet.protocol.chain.Tip;
 
 /**
  * The safety checkers. They see true time and every disk, and know nothing of the protocol.
- *
- * <p>Leased reads are checked for every instant that a permit covers, not only for the queries that happen to be made.
  */
 final class Promises {
     /** When a tip was in use: the first finish and the last start of any request that it could have answered. */
@@ -38,17 +35,17 @@ final class Promises {
 
     private final World world;
     private final NavigableMap<Long, Use> uses = new TreeMap<>();
+    private final NavigableMap<Long, Long> announcedAt = new TreeMap<>();
     private final Set<BlockInfo> served = new LinkedHashSet<>();
     private final Map<BlockInfo, Set<Copy>> copies = new HashMap<>();
     private final Map<BlockInfo, Long> halfHeldAt = new HashMap<>();
     private final Map<String, Long> cutOffAt = new HashMap<>();
-    private Tip lastBeforeLoss;
 
     Promises(World world) {
         this.world = world;
     }
 
-    /** Requests were, or could have been, answered from the tip: one started that late, and one finished that early. */
+    /** A request that started and finished at these times was answered from the tip. */
     void answered(String replica, Tip tip, long lastStart, long firstFinish) {
         Use use = uses.get(tip.epoch());
         if (use == null) {
@@ -57,13 +54,15 @@ final class Promises {
             neverStepsBack(tip);
             hasEnoughCopies(tip);
         }
-        require(
-                use.tip.equals(tip) || resumes(use.tip, tip),
-                "P1 one block an epoch",
-                "%s has %s, and another had %s",
-                replica,
-                tip,
-                use.tip);
+        require(use.tip.equals(tip), "P1 one block an epoch", "%s has %s, and another had %s", replica, tip, use.tip);
+        for (long at : announcedAt.tailMap(tip.epoch(), false).values()) {
+            require(
+                    lastStart <= at,
+                    "P2 announced",
+                    "%s answered from %s after a later tip was announced",
+                    replica,
+                    tip);
+        }
         if (lastStart > use.lastStart) {
             use.lastStart = lastStart;
             for (Use newer : uses.tailMap(tip.epoch(), false).values()) {
@@ -76,6 +75,11 @@ final class Promises {
                 inRealTimeOrder(older, use);
             }
         }
+    }
+
+    /** A publisher has been told that this epoch is served, which binds later reads as an answer does. */
+    void announced(long epoch) {
+        announcedAt.putIfAbsent(epoch, world.scheduler.now());
     }
 
     /** The disk has exactly the tip's chain under it: nothing is missing, and the base has nothing else. */
@@ -91,9 +95,9 @@ final class Promises {
         require(inBase == disk.base.size(), "P1 right answers", "%s merged blocks that are not under %s", replica, tip);
     }
 
-    void answeredWhileReachable(String replica, ReadMode readMode, long arrivedAt) {
+    void answeredWhileReachable(String replica, long arrivedAt, long allowedNanos) {
         long since = cutOffAt.getOrDefault(replica, Timing.NEVER);
-        if (arrivedAt - since > (readMode == ReadMode.LEASE ? 2 * Timing.SECOND : 0)) {
+        if (arrivedAt - since > allowedNanos) {
             throw new Violation("P3 cut off", replica + " answered " + (arrivedAt - since) + " ns after the cut");
         }
     }
@@ -102,9 +106,10 @@ final class Promises {
         require(decided, "P3 prompt refusal", "a query hangs on %s", replica);
     }
 
-    /** Nothing may be left to say with which epoch and final height the last tip was served. Only its block must stay. */
-    void logWasLost() {
-        lastBeforeLoss = uses.lastEntry().getValue().tip;
+    /** The alarm may be raised only for a tip that was chosen and never served. */
+    void tipWasLost(String replica, Tip tip) {
+        Use use = uses.get(tip.epoch());
+        require(use == null || !use.tip.equals(tip), "P5 kept", "%s finds that %s is lost", replica, tip);
     }
 
     /** Returns what to run when the replica can be reached again. */
@@ -135,7 +140,7 @@ final class Promises {
                     "%s discarded %s, knowing that it was served",
                     replica,
                     block);
-            require(isDurable(block) && isKept(block), "P5 kept", "%s discarded a needed copy of %s", replica, block);
+            require(isKept(block), "P5 kept", "%s discarded a needed copy of %s", replica, block);
         }
     }
 
@@ -156,7 +161,7 @@ final class Promises {
 
     /** The epoch of the newest tip that has been answered from. */
     long newestEpoch() {
-        return uses.lastKey();
+        return uses.isEmpty() ? 0 : uses.lastKey();
     }
 
     long halfHeldAt(BlockInfo block) {
@@ -176,16 +181,11 @@ final class Promises {
         for (Use use : uses.values()) {
             Tip older = use.tip.epoch() < tip.epoch() ? use.tip : tip;
             Tip newer = use.tip.epoch() < tip.epoch() ? tip : use.tip;
-            if (older.epoch() != newer.epoch()
-                    && !resumes(older, newer)
-                    && world.ledger.descends(older.block(), newer.block())) {
+            if (older.epoch() != newer.epoch() && world.ledger.descends(older.block(), newer.block())) {
+
                 throw new Violation("P2 no step back", "the tip went from " + older + " to " + newer);
             }
         }
-    }
-
-    private boolean resumes(Tip older, Tip newer) {
-        return older.equals(lastBeforeLoss) && older.block().equals(newer.block());
     }
 
     private void hasEnoughCopies(Tip tip) {
@@ -195,14 +195,16 @@ final class Promises {
     }
 
     private boolean isKept(BlockInfo block) {
-        return Stream.concat(world.disks.stream(), world.twinDisks.stream()).anyMatch(disk -> disk.hasDurably(block));
+        return world.isKeptOutsideReplicas(block)
+                || Stream.concat(world.disks.stream(), world.twinDisks.stream())
+                        .anyMatch(disk -> disk.hasDurably(block));
     }
 
     private boolean isDurable(BlockInfo block) {
-        return copies.getOrDefault(block, Set.of()).stream()
-                        .map(Copy::replica)
-                        .distinct()
-                        .count()
-                >= world.setup.policy().minCopies();
+        long replicas = copies.getOrDefault(block, Set.of()).stream()
+                .map(Copy::replica)
+                .distinct()
+                .count();
+        return replicas + (world.isKeptOutsideReplicas(block) ? 1 : 0) >= 2;
     }
 }

@@ -6,11 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import tipfleet.protocol.ReadMode;
-import tipfleet.protocol.chain.Chain;
 
 /**
- * Volumes go back with no witness: the coordinator's and the feed's, to one moment, at which blocks may be waiting. Any
+ * The coordinator's volumes all go back to one moment, at which blocks may be waiting. Any
  * replicas may have been drained before, or have left or joined since, and those that know least start first. Some come back wiped.
  */
 class QuorumTrial implements Trial {
@@ -23,9 +21,7 @@ class QuorumTrial implements Trial {
         int size = scheduler.random.nextInt(3, 9);
         int founders = scheduler.chance(0.7) ? size : scheduler.random.nextInt(2, size);
         boolean drains = scheduler.chance(0.3);
-        Setup setup = Setup.of(size, scheduler.pick(List.of(ReadMode.values())));
-        World world =
-                new World(setup.with(setup.policy().withFleet(0.5, founders < size || drains ? size : 0)), scheduler);
+        World world = new World(Setup.of(size), scheduler);
         Faults faults = new Faults(world);
         List<ReplicaHost> order = new ArrayList<>(world.replicas);
         List<Runnable> joins = order.stream().skip(founders).map(faults::kill).toList();
@@ -46,7 +42,7 @@ class QuorumTrial implements Trial {
             scheduler.runFor(scheduler.millis(50, 2_000));
         }
         int snapshot = world.raft.log.size();
-        Chain atSnapshot = world.raft.chain();
+
         joins.forEach(Runnable::run);
         scheduler.runFor(scheduler.millis(0, 3_000));
         world.chainWriteTime = () -> scheduler.millis(1, 500);
@@ -59,9 +55,8 @@ class QuorumTrial implements Trial {
         order.subList(0, size - 2).stream()
                 .filter(_ -> scheduler.chance(0.15))
                 .forEach(replica -> world.disks.set(replica.index, new Disk()));
-        world.raft.forgetAfter(snapshot, false);
-        world.ledger.rollBackTo(atSnapshot);
-        world.promises.logWasLost();
+        scheduler.runFor(SECOND);
+        world.raft.forgetAfter(Math.max(snapshot, world.archive.recordedEntries()));
         undrains.forEach(undo -> scheduler.after(45 * SECOND, undo));
         world.startAfterPowerCut(order);
     }

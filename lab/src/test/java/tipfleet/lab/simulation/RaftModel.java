@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.roster.RosterEntry;
 
 /**
  * What Raft guarantees, and no more: one committed log, and one leader for each term.
@@ -27,15 +30,14 @@ final class RaftModel {
     ReplicatedState.Snapshot snapshot = ReplicatedState.Snapshot.EMPTY;
     int snapshotIndex;
     boolean hostile;
-    long doubt;
-    long restart;
 
     private final Scheduler scheduler;
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
     private final Deque<Proposal> uncommitted = new ArrayDeque<>();
     private final List<Runnable> stalledRounds = new ArrayList<>();
     private CoordinatorHost leader;
-    private long term;
+    private long term = Terms.of(1, 0);
+    private boolean quorumWasLost;
     private boolean electing;
     private int diskStalls;
 
@@ -53,7 +55,17 @@ final class RaftModel {
     }
 
     ReplicaState stateOf(String replica) {
-        return state.entry(replica).state();
+        RosterEntry entry = state.roster().find(replica);
+        return entry == null ? null : entry.state();
+    }
+
+    boolean isStarted() {
+        return state.isStarted();
+    }
+
+    TipId startedInThisGeneration() {
+        TipId started = state.started();
+        return started != null && !quorumWasLost && started.generation() == Terms.generation(term) ? started : null;
     }
 
     void propose(long proposerTerm, Command command) {
@@ -78,10 +90,8 @@ final class RaftModel {
 
     /**
      * What Raft rules out and old disks do: the log ends earlier than it did. No node may be running.
-     *
-     * @param noticed whether the disks show that they are copies
      */
-    void forgetAfter(int entries, boolean noticed) {
+    void forgetAfter(int entries) {
         log.subList(entries, log.size()).clear();
         uncommitted.clear();
         state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
@@ -91,15 +101,12 @@ final class RaftModel {
         settledLog
                 .subList((int) state.chain().settledCount(), settledLog.size())
                 .clear();
-        term = state.term() + (noticed ? 1 : 0);
-        doubt = noticed ? term : 0;
-        restart = 0;
     }
 
-    /** Call before a dead node is replaced by a new process. */
+    /** Call before a dead node is replaced by a new process. With no quorum to rejoin, the nodes found a generation. */
     void nodeRestarts() {
         if (2 * nodes.stream().filter(CoordinatorHost::isAlive).count() <= nodes.size()) {
-            restart = term + 1;
+            quorumWasLost = true;
         }
     }
 
@@ -145,7 +152,8 @@ final class RaftModel {
             leader.oblivious(scheduler.millis(0, hostile ? 2_000 : 50), term);
         }
         leader = scheduler.pick(voters);
-        term++;
+        term = quorumWasLost ? Terms.of(Terms.generation(term) + 1, 1) : term + 1;
+        quorumWasLost = false;
         scheduler.trace(() -> leader.name + " is elected in term " + term);
         leader.elected(term);
     }
@@ -186,7 +194,7 @@ final class RaftModel {
             snapshot = state.snapshot();
             snapshotIndex = log.size();
         }
-        nodes.forEach(node -> node.catchUp(node == leader ? 0 : scheduler.millis(1, 100)));
+        nodes.forEach(node -> node.catchUp(node == leader ? 0 : scheduler.millis(0.65, hostile ? 100 : 2)));
     }
 
     private long latency(double least, double most) {
@@ -194,7 +202,7 @@ final class RaftModel {
     }
 
     private boolean leaderIsFit() {
-        return leader != null && leader.canVote() && 2 * voters().size() > nodes.size();
+        return leader != null && !quorumWasLost && leader.canVote() && 2 * voters().size() > nodes.size();
     }
 
     private List<CoordinatorHost> voters() {

@@ -2,58 +2,60 @@ package tipfleet.lab.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
-import tipfleet.protocol.ReadMode;
+import java.util.function.Consumer;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
-import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation;
-import tipfleet.protocol.replica.ReadPermit;
 import tipfleet.protocol.replica.ReplicaSession;
 import tipfleet.protocol.replica.SessionEffects;
+import tipfleet.protocol.replica.Standing;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.Roster;
 
-/** One incarnation of a replica, with the clients that query it. */
+/** One incarnation of a replica, with the clients that query it directly. */
 final class ReplicaHost extends Host implements SessionEffects {
     final int index;
-    final ReadMode readMode;
     final Disk disk;
     final ReplicaSession session;
+    final Front front;
     final Importer importer;
 
     private final World world;
     private final List<Runnable> deathWatchers = new ArrayList<>();
-    private ReadPermit permit;
-    private long permitShownAt;
-    private boolean ready;
-    private boolean benched;
+    private Standing standing = Standing.AT_START;
+    private Roster roster = Roster.EMPTY;
     private int benchings;
-    private Tip checkedTip;
-    private Chain toRemember;
+    private StampedChain toStore;
 
     ReplicaHost(int index, Disk disk, World world) {
-        super("replica-" + index, world.scheduler, world.setup.worstClocks());
+        super("replica-" + index, world.scheduler);
         this.index = index;
         this.disk = disk;
         this.world = world;
-        readMode = world.setup.readModes().get(index % world.setup.readModes().size());
         Endpoint endpoint = new Endpoint(name, 1);
-        Peer self = new Peer(name, endpoint, endpoint);
-        session = new ReplicaSession(self, scheduler.random.nextLong(), readMode, disk.newestHeard, this);
+        ReplicaAddresses addresses = new ReplicaAddresses(endpoint, endpoint, endpoint);
+        session = new ReplicaSession(name, addresses, scheduler.random.nextLong(), disk.newestHeard, this);
+        front = new Front(this, world);
         importer = new Importer(world, this, disk);
         run(importer::plan);
         awaitQuery();
     }
 
     boolean isReady() {
-        return isRunning() && ready;
+        return isRunning() && standing.isReady(clock());
     }
 
     int benchings() {
         return benchings;
+    }
+
+    Roster roster() {
+        return roster;
     }
 
     void onDeath(Runnable watcher) {
@@ -63,39 +65,69 @@ final class ReplicaHost extends Host implements SessionEffects {
     /** A power cut. */
     @Override
     void kill() {
-        reportPermit();
-        permit = null;
         super.kill();
         disk.unsynced.clear();
         deathWatchers.forEach(Runnable::run);
         deathWatchers.clear();
     }
 
-    /** Tells the checkers of every instant so far at which a query would have been answered under the permit. */
-    void reportPermit() {
-        if (permit != null) {
-            long first = Math.max(permitShownAt, trueTime(permit.notBeforeNanos()));
-            long last = Math.min(scheduler.now(), trueTime(permit.untilNanos()) - 1);
-            if (first <= last) {
-                world.promises.answered(name, permit.tip(), last, first);
-            }
+    /** A gateway's question. */
+    void readNamed(TipId tip, Consumer<Confirmation> reply) {
+        long arrivedAt = scheduler.now();
+        session.confirm(
+                tip.epoch(),
+                tip.hash(),
+                decision -> {
+                    if (decision instanceof Confirmation.Confirmed) {
+                        world.promises.answeredWhileReachable(name, arrivedAt, 2 * Timing.SECOND + lostNanos());
+                    }
+                    reply.accept(decision);
+                },
+                clock());
+    }
+
+    /** A client's question. */
+    void query() {
+        long arrivedAt = scheduler.now();
+        if (standing.refusalAt(clock()) != null) {
+            world.clients.refused(this);
+            return;
         }
+        long lostBefore = lostNanos();
+        boolean[] decided = {false};
+        front.poll(result -> session.confirm(
+                result,
+                decision -> {
+                    decided[0] = true;
+                    answer(decision, arrivedAt);
+                },
+                clock()));
+        // Any pause ends before this runs, and the second step lets an overdue timer go first.
+        after(
+                Timing.SECOND,
+                () -> after(
+                        Timing.SECOND,
+                        () -> world.promises.decidedInTime(name, decided[0] || lostNanos() > lostBefore)));
     }
 
     @Override
-    public void permitChanged(ReadPermit newPermit) {
-        scheduler.trace(() -> name + " at " + clock() + " has " + newPermit);
-        reportPermit();
-        permit = newPermit;
-        permitShownAt = scheduler.now();
-        if (permit != null) {
-            checkSnapshot(permit.tip());
-        }
+    public void standingChanged(Standing next) {
+        scheduler.trace(() -> name + " at " + clock() + " has " + next);
+        next.tips().stream()
+                .filter(tip -> !standing.tips().contains(tip))
+                .forEach(tip -> world.promises.hasSnapshot(name, disk, tip));
+        benchings += next.state() == ReplicaState.BENCHED && standing.state() != next.state() ? 1 : 0;
+        standing = next;
     }
 
     @Override
-    public void chainChanged(Chain chain) {
-        importer.chainChanged(chain);
+    public void chainChanged(StampedChain copy) {
+        importer.chainChanged(copy.chain());
+        boolean idle = toStore == null;
+        toStore = copy;
+        if (idle) {
+            writeChain(copy);
+        }
     }
 
     @Override
@@ -104,24 +136,13 @@ final class ReplicaHost extends Host implements SessionEffects {
     }
 
     @Override
-    public void standingChanged(ReplicaState state, Confirmation.Refusal refusal) {
-        ready = refusal == null;
-        benchings += state == ReplicaState.BENCHED && !benched ? 1 : 0;
-        benched = state == ReplicaState.BENCHED;
+    public void rosterChanged(Roster changed) {
+        roster = changed;
     }
 
     @Override
-    public void remember(Chain chain) {
-        boolean idle = toRemember == null;
-        toRemember = chain;
-        if (idle) {
-            writeChain(chain);
-        }
-    }
-
-    @Override
-    public boolean hasFile(BlockInfo block) {
-        return disk.files.contains(block);
+    public void tipWasLost(Tip tip) {
+        world.promises.tipWasLost(name, tip);
     }
 
     @Override
@@ -131,23 +152,23 @@ final class ReplicaHost extends Host implements SessionEffects {
 
     @Override
     long deadline() {
-        return session.nextDeadlineNanos();
+        return Math.min(session.nextDeadlineNanos(), front.deadline());
     }
 
     @Override
     void tick() {
         session.tick(clock());
+        front.tick();
     }
 
-    private void writeChain(Chain chain) {
+    private void writeChain(StampedChain copy) {
         after(world.chainWriteTime.getAsLong(), () -> {
-            disk.newestHeard = chain;
-            session.chainStored(chain, clock());
+            disk.newestHeard = copy;
             importer.plan();
-            if (chain.equals(toRemember)) {
-                toRemember = null;
+            if (copy.equals(toStore)) {
+                toStore = null;
             } else {
-                writeChain(toRemember);
+                writeChain(toStore);
             }
         });
     }
@@ -159,39 +180,13 @@ final class ReplicaHost extends Host implements SessionEffects {
         });
     }
 
-    private void query() {
-        long arrivedAt = scheduler.now();
-        if (permit != null && permit.covers(clock())) {
-            answer(permit.tip(), arrivedAt);
-            return;
-        }
-        boolean[] decided = {false};
-        session.confirm(
-                decision -> {
-                    decided[0] = true;
-                    switch (decision) {
-                        case Confirmation.Confirmed confirmed -> answer(confirmed.tip(), arrivedAt);
-                        case Confirmation.Refusal _ -> world.clients.refused(this);
-                    }
-                },
-                clock());
-        if (!decided[0]) {
-            // Any pause ends before this runs, and the second step lets an overdue timer go first.
-            after(Timing.SECOND, () -> after(Timing.SECOND, () -> world.promises.decidedInTime(name, decided[0])));
-        }
-    }
-
-    private void answer(Tip tip, long arrivedAt) {
-        checkSnapshot(tip);
-        world.promises.answered(name, tip, arrivedAt, scheduler.now());
-        world.promises.answeredWhileReachable(name, readMode, arrivedAt);
-        world.clients.answered(this, scheduler.now() - arrivedAt);
-    }
-
-    private void checkSnapshot(Tip tip) {
-        if (!tip.equals(checkedTip)) {
-            checkedTip = tip;
-            world.promises.hasSnapshot(name, disk, tip);
+    private void answer(Confirmation decision, long arrivedAt) {
+        if (decision instanceof Confirmation.Confirmed(Tip tip)) {
+            world.promises.answered(name, tip, arrivedAt, scheduler.now());
+            world.promises.answeredWhileReachable(name, arrivedAt, 0);
+            world.clients.answered(this, scheduler.now() - arrivedAt);
+        } else {
+            world.clients.refused(this);
         }
     }
 }

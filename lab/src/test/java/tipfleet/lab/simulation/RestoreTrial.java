@@ -6,63 +6,34 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.leader.Policy;
 
 /**
- * The worst of restores. After a backup the fleet may grow, and then as few as two replicas carry the tip on through
- * forks, as with {@link Setup#anyTwoCarryOn}. Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
- * the feed and the replicas that were away, and the replicas start one by one in any order, with elections between.
+ * The worst of restores. After a backup the fleet may grow, and then as few as one replica carries the tip on through forks.
+ * Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
+ * the replicas that were away, and the replicas start one by one in any order, with elections between.
  */
-class RestoreTrial implements Trial {
-    /**
-     * The coordinator's disks show nothing, as when volumes are rolled back. The feed may be late or wiped, unless the fleet
-     * has grown.
-     */
-    static final class Rollback extends RestoreTrial {
-        @Override
-        boolean disksShowIt() {
-            return false;
-        }
-    }
-
-    /** With the default quorum, and the fleet's true size. */
-    static final class AsDeployed extends RestoreTrial {
-        @Override
-        Policy policy(Policy defaults, Setup setup) {
-            return defaults.withFleet(defaults.minShare(), setup.replicas());
-        }
-    }
-
-    boolean disksShowIt() {
-        return true;
-    }
-
-    Policy policy(Policy defaults, Setup setup) {
-        return defaults.withFleet(0, 1);
-    }
-
+final class RestoreTrial implements Trial {
     @Override
     public Optional<String> apply(long seed) {
         return Violation.of(() -> new Run(new Scheduler(seed, false)).run());
     }
 
-    private final class Run {
+    private static final class Run {
         private final Scheduler scheduler;
         private final World world;
         private final Faults faults;
 
         Run(Scheduler scheduler) {
             this.scheduler = scheduler;
-            Setup setup = Setup.of(scheduler.random.nextInt(3, 7), scheduler.pick(List.of(ReadMode.values())));
-            world = new World(
-                    setup.with(policy(Policy.of(2, scheduler.pick(List.of(2, 4, 16)), 64), setup)), scheduler);
+            Setup setup = Setup.of(scheduler.random.nextInt(3, 7));
+            world = new World(setup.with(Policy.of(scheduler.pick(List.of(2, 4, 16)), 64)), scheduler);
             faults = new Faults(world);
         }
 
         void run() {
             // In half of the rollbacks nobody joins, and those that go away hear of nothing after the snapshot.
-            boolean leaveAtOnce = !disksShowIt() && scheduler.chance(0.5);
+            boolean leaveAtOnce = scheduler.chance(0.5);
             int founders =
                     leaveAtOnce ? world.setup.replicas() : scheduler.random.nextInt(2, world.setup.replicas() + 1);
             List<Runnable> joins =
@@ -78,28 +49,21 @@ class RestoreTrial implements Trial {
                 if (!leaveAtOnce) {
                     world.publish(1);
                 }
-                away = inSomeOrder().subList(0, scheduler.random.nextInt(world.setup.replicas() - 1));
+                away = inSomeOrder().subList(0, scheduler.random.nextInt(world.setup.replicas()));
                 away.forEach(faults::kill);
                 scheduler.runFor(3 * SECOND);
             }
             publishUntilThePowerFails();
 
-            // The first replica or the feed is left to tell of those that joined.
-            boolean feedMustTell = !disksShowIt() && !joins.isEmpty();
-            boolean feedTells = scheduler.chance(0.5) || feedMustTell;
-            if (!feedTells) {
-                world.ledger.loseFolder();
-            }
             double forgetful = scheduler.pick(List.of(0.5, 1.0));
             away.stream()
-                    .filter(replica -> (feedTells || replica.index > 0) && scheduler.chance(forgetful))
+                    .filter(replica -> scheduler.chance(forgetful))
                     .forEach(replica -> world.disks.set(
                             replica.index, scheduler.chance(0.5) ? new Disk() : oldDisks.get(replica.index)));
-            if (!disksShowIt() && !feedMustTell) {
+            if (scheduler.chance(0.5)) {
                 scheduler.after(scheduler.millis(0, 20_000), faults.loseFeed());
             }
-            world.raft.forgetAfter(backup, disksShowIt());
-            world.promises.logWasLost();
+            world.raft.forgetAfter(Math.max(backup, world.archive.recordedEntries()));
             world.startAfterPowerCut(inSomeOrder());
         }
 
@@ -117,6 +81,7 @@ class RestoreTrial implements Trial {
             scheduler.runUntil(() -> world.raft.chain().epoch() > epoch, scheduler.millis(0, 3_000));
             scheduler.runFor(scheduler.millis(0, 200));
             faults.powerCut();
+            scheduler.runFor(SECOND);
         }
 
         /** Often the founders come first, which is the worst case. */

@@ -4,18 +4,17 @@ import static tipfleet.lab.simulation.Violation.require;
 import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.leader.Policy;
 import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.testing.Mutant;
 
 /**
@@ -63,25 +62,23 @@ final class Scenario {
             scheduler.runFor(4 * SECOND);
             recover();
         }
-        return world.setup.replicas() >= 3 ? deadlineTrial() : 0;
+        return world.setup.replicas() >= 2 ? deadlineTrial() : 0;
     }
 
     private static Setup drawSetup(Scheduler scheduler) {
         int replicas = scheduler.pick(List.of(1, 2, 3, 3, 4, 4, 5, 6));
-        List<ReadMode> lease = List.of(ReadMode.LEASE);
-        List<ReadMode> modes =
-                scheduler.pick(List.of(lease, lease, lease, List.of(ReadMode.CONFIRM), List.of(ReadMode.values())));
+
         // Small windows make blocks settle, and limits bind, within a short run.
-        Policy policy =
-                Policy.of(Math.min(2, replicas), scheduler.pick(List.of(2, 4, 16)), scheduler.pick(List.of(6, 64)));
+        Policy policy = Policy.of(scheduler.pick(List.of(2, 4, 16)), scheduler.pick(List.of(6, 64)));
         ImportPlan.Limits limits =
                 scheduler.chance(0.5) ? ImportPlan.Limits.DEFAULT : new ImportPlan.Limits(2, 6 * Ledger.BLOCK_BYTES);
-        return new Setup(replicas, scheduler.chance(0.8) ? 3 : 5, modes, policy, limits, true, 150 * MILLISECOND);
+        return new Setup(replicas, scheduler.chance(0.8) ? 3 : 5, policy, limits, 150 * MILLISECOND);
     }
 
     private void chaos() {
         long end = scheduler.now() + CHAOS;
         world.raft.hostile = true;
+        world.archive.slowestMillis = scheduler.pick(List.of(8, 100, 600));
         World.ImportTime usual = world.importTime;
         world.importTime = (replica, block) -> scheduler.millis(5, scheduler.chance(0.05) ? 1_500 : 60);
         LongSupplier usualWrite = world.chainWriteTime;
@@ -95,6 +92,7 @@ final class Scenario {
 
         scheduler.runFor(CHAOS);
         world.raft.hostile = false;
+        world.archive.slowestMillis = 8;
         world.importTime = usual;
         world.chainWriteTime = usualWrite;
     }
@@ -124,15 +122,19 @@ final class Scenario {
             require(moved, "P4 progress", "the tip is stuck at epoch %d", epoch);
         }
         world.awaitCalm(RECOVERY);
+        require(scheduler.runUntil(this::rostersAgree, RECOVERY), "roster", "some copy differs from the log's");
         world.check();
     }
 
     private long deadlineTrial() {
         scheduler.runFor(scheduler.millis(1_000, 1_300));
-        List<ReplicaHost> victims = new ArrayList<>(world.replicas.subList(0, world.setup.replicas() / 2));
-        victims.subList(scheduler.random.nextInt(victims.size()) + 1, victims.size())
-                .clear();
+        // Any number may fail, down to one survivor. The tip may wait only if most of the live are stuck.
         boolean stuck = scheduler.chance(0.25);
+        int most = stuck ? world.setup.replicas() / 2 : world.setup.replicas() - 1;
+        List<ReplicaHost> victims = List.copyOf(world.replicas.subList(0, scheduler.random.nextInt(most) + 1));
+        if (scheduler.chance(0.2)) {
+            world.archive.goAway();
+        }
         boolean leaderFails = scheduler.chance(0.7);
         world.clients.watch(replica -> !victims.contains(replica));
 
@@ -185,18 +187,28 @@ final class Scenario {
         return took;
     }
 
-    /** Whether the next block has too few durable copies, or most replicas lack it. */
+    /** Whether most replicas lack the next block. */
     private boolean tipMayWait() {
         return world.raft.chain().successors().stream().limit(1).anyMatch(next -> {
             long holders = world.disks.stream()
                     .filter(disk -> holds(disk, next.block()))
                     .count();
-            return holders < world.setup.policy().minCopies() || 2 * holders < world.setup.replicas();
+            return 2 * holders < world.setup.replicas();
         });
     }
 
     private boolean holds(Disk disk, BlockInfo block) {
         return Stream.iterate(block, Objects::nonNull, world.ledger::parent).allMatch(disk::hasDurably);
+    }
+
+    private boolean rostersAgree() {
+        List<String> names =
+                world.replicas.stream().map(replica -> replica.name).toList();
+        return Stream.concat(
+                        world.gateways.stream().map(GatewayHost::roster),
+                        world.replicas.stream().map(ReplicaHost::roster))
+                .allMatch(roster ->
+                        roster.replicas().stream().map(RosterEntry::id).toList().equals(names));
     }
 
     private long mergedEntries() {

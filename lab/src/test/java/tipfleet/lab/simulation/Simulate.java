@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
@@ -18,7 +17,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
 import tipfleet.protocol.Timing;
-import tipfleet.testing.Mutant;
 
 /** The command behind {@code scripts/simulate}. */
 @Command(
@@ -56,10 +54,8 @@ public final class Simulate {
     }
 
     @Command(description = "Times the tip's standstills when faults, slow imports and bursts of forks coincide.")
-    void forks(
-            @Parameters(paramLabel = "COUNT", defaultValue = "2000") long count,
-            @Option(names = "--after-calm", description = "Begin 5 s after the first election.") boolean afterCalm) {
-        ForkTrial trial = afterCalm ? new ForkTrial.AfterCalm() : new ForkTrial();
+    void forks(@Parameters(paramLabel = "COUNT", defaultValue = "2000") long count) {
+        ForkTrial trial = new ForkTrial();
         LongAccumulator longest = new LongAccumulator(Math::max, 0);
         List<String> failures = LongStream.range(0, count)
                 .parallel()
@@ -74,11 +70,8 @@ public final class Simulate {
     }
 
     @Command(description = "Restores the coordinator from a backup, and starts the replicas in any order.")
-    int restores(
-            @Parameters(paramLabel = "COUNT", defaultValue = "2000") long count,
-            @Option(names = "--volumes", description = "Roll back whole volumes, so that the files show nothing.")
-                    boolean volumes) {
-        return report(volumes ? new RestoreTrial.Rollback() : new RestoreTrial(), count);
+    int restores(@Parameters(paramLabel = "COUNT", defaultValue = "2000") long count) {
+        return report(new RestoreTrial(), count);
     }
 
     @Command(description = "Rolls the coordinator's and the feed's volumes back to one moment.")
@@ -120,16 +113,6 @@ public final class Simulate {
         if (plot != null) {
             Files.writeString(plot, StragglerPlot.svg(results));
         }
-    }
-
-    @Command(description = "Compares the scheduled handover with its rivals.")
-    void handovers() {
-        System.out.println(HandoverStudy.HEADING);
-        List.of(Rival.values()).parallelStream()
-                .map(rival -> new Mutant(rival.edits)
-                        .<Function<String, String>>instantiate(HandoverStudy.class)
-                        .apply(rival.name()))
-                .forEachOrdered(System.out::print);
     }
 
     @Command(description = "Times the leader's own code, and counts its log entries, at several sizes of fleet.")

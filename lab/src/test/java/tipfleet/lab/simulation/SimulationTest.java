@@ -10,10 +10,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.log.Command;
-import tipfleet.testing.Mutant;
 
 class SimulationTest {
     @Test
@@ -24,7 +22,7 @@ class SimulationTest {
 
     @Test
     void thousandReplicasKeepEveryPromiseThroughFaultsAndShortPauses() {
-        World world = World.serving(Setup.of(1_000, ReadMode.LEASE).withQueryGap(Timing.SECOND), 1);
+        World world = World.serving(Setup.of(1_000).withQueryGap(Timing.SECOND), 1);
 
         assertThat(new Scenario(world).run()).isPositive();
         assertThat(new LargeFleetRun().apply(1)).isEmpty();
@@ -32,8 +30,7 @@ class SimulationTest {
 
     @Test
     void theLeadersWaitsDoNotAddUpWhenForksBurstAndImportsAreSlow() {
-        for (LongFunction<Optional<String>> trial :
-                List.of(new ForkTrial(), new ForkTrial.AfterCalm(), new ForkTrial.Late())) {
+        for (LongFunction<Optional<String>> trial : List.of(new ForkTrial(), new ForkTrial.Late())) {
             assertThat(LongStream.range(0, 500).parallel().mapToObj(trial).flatMap(Optional::stream))
                     .isEmpty();
         }
@@ -47,12 +44,6 @@ class SimulationTest {
     @Test
     void noRestoreFromABackupMovesTheTipBack() {
         assertThat(new RestoreTrial().failures(1_000)).isEmpty();
-        assertThat(new RestoreTrial.AsDeployed().failures(1_000)).isEmpty();
-    }
-
-    @Test
-    void noRollbackOfVolumesMovesTheTipBack() {
-        assertThat(new RestoreTrial.Rollback().failures(1_000)).isEmpty();
     }
 
     @Test
@@ -74,15 +65,8 @@ class SimulationTest {
                 .isPresent();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void rivalDesignStillAppliesToTheSource(Rival rival) {
-        assertThat(new Mutant(rival.edits).<Object>instantiate(HandoverStudy.class))
-                .isNotInstanceOf(HandoverStudy.class);
-    }
-
     private static List<Command> logOfSeed(long seed) {
-        World world = World.serving(Setup.of(5, ReadMode.LEASE), seed);
+        World world = World.serving(Setup.of(5), seed);
         new Scenario(world).run();
         return world.raft.log;
     }

@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.leader.Policy;
 import tipfleet.testing.Mutant;
@@ -25,7 +24,7 @@ final class StragglerStudy {
     private static final double[] SLOW_MACHINES = {4, 2.5, 2.5, 2, 2, 1.7};
 
     private static final Workload USUAL = new Workload(0.12, true);
-    private static final Policy WAIT_FOR_ALL = new Policy(2, 0.5, 0, 16, 64, 3_600 * SECOND, 0, 3_600 * SECOND);
+    private static final Policy WAIT_FOR_ALL = new Policy(16, 64, 3_600 * SECOND, 0, 3_600 * SECOND);
 
     /** {@code share} is 0 for "wait for all". */
     record Result(
@@ -62,7 +61,7 @@ final class StragglerStudy {
     }
 
     private static Policy policy(long graceMillis, double share) {
-        return new Policy(2, 0.5, 0, 16, 64, graceMillis * MILLISECOND, share, Policy.DEFAULT.longGraceNanos());
+        return new Policy(16, 64, graceMillis * MILLISECOND, share, Policy.DEFAULT.longGraceNanos());
     }
 
     private static String rows(Workload workload, Policy... policies) {
@@ -105,8 +104,7 @@ final class StragglerStudy {
     }
 
     private static Result measure(Policy policy, Workload workload) {
-        World world =
-                World.serving(Setup.of(REPLICAS, ReadMode.LEASE).with(policy).withQueryGap(10 * SECOND), 1);
+        World world = World.serving(Setup.of(REPLICAS).with(policy).withQueryGap(10 * SECOND), 1);
         world.importTime = (replica, block) -> importNanos(workload, replica, block);
         List<ReplicaHost> healthy = world.replicas.subList(SLOW_MACHINES.length, REPLICAS);
         DoubleSummaryStatistics serving = new DoubleSummaryStatistics();

@@ -8,6 +8,7 @@ import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.poll.TipId;
 
 /** A whole simulated fleet, with its ledger, its clients and the checkers that watch it. */
 final class World {
@@ -20,7 +21,9 @@ final class World {
     final Scheduler scheduler;
     final Network network;
     final RaftModel raft;
+    final ArchiveModel archive;
     final Ledger ledger;
+    final List<GatewayHost> gateways = new ArrayList<>();
     final Promises promises = new Promises(this);
     final Clients clients = new Clients();
     /** The latest incarnation of each replica, dead or alive. */
@@ -45,7 +48,11 @@ final class World {
         this.scheduler = scheduler;
         network = new Network(scheduler);
         raft = new RaftModel(scheduler);
+        archive = new ArchiveModel(scheduler);
         ledger = new Ledger(this);
+        for (int i = 0; i < 2; i++) {
+            gateways.add(new GatewayHost("gateway-" + i, this));
+        }
         importTime = (replica, block) -> scheduler.millis(5, 60);
         chainWriteTime = () -> scheduler.millis(1, 30);
         for (int i = 0; i < setup.coordinators(); i++) {
@@ -56,6 +63,7 @@ final class World {
             replicas.add(newReplica(i, disks.get(i)));
         }
         raft.membersChanged();
+        keepProbing();
     }
 
     /** A fleet in which every replica serves the first block. */
@@ -89,11 +97,32 @@ final class World {
         }
     }
 
-    /** The feed has the unsettled blocks, and running replicas have what they stored. */
+    /** Whether the feed, or the archive that it uploads to, has a durable copy of a registered block. */
+    boolean isKeptOutsideReplicas(BlockInfo block) {
+        return !lostByFeed.contains(block);
+    }
+
+    /** Running replicas have what they stored. */
     boolean canBeFetched(BlockInfo block) {
-        return (feedOutages == 0 && !lostByFeed.contains(block) && raft.chain().find(block.hash()) != null)
+        return (feedOutages == 0 && isKeptOutsideReplicas(block))
                 || twinDisks.stream().anyMatch(disk -> disk.hasDurably(block))
                 || replicas.stream().anyMatch(replica -> replica.isRunning() && replica.disk.hasDurably(block));
+    }
+
+    /** Queries a ready replica whenever the last start has not been answered from, as busy clients would at once. */
+    private void probe() {
+        TipId started = raft.startedInThisGeneration();
+        if (started != null && started.epoch() > promises.newestEpoch()) {
+            replicas.reversed().stream()
+                    .filter(ReplicaHost::isReady)
+                    .limit(2)
+                    .forEach(replica -> replica.run(replica::query));
+        }
+    }
+
+    private void keepProbing() {
+        probe();
+        scheduler.after(5 * Timing.MILLISECOND, this::keepProbing);
     }
 
     FleetStatus status() {
@@ -153,17 +182,26 @@ final class World {
         Chain chain = raft.chain();
         return ledger.isRegistered()
                 && chain.tip() != null
+                && raft.isStarted()
                 && chain.successors().isEmpty();
     }
 
     /** Brings the checkers up to this instant. */
     void check() {
-        everyIncarnation.forEach(ReplicaHost::reportPermit);
+
         promises.nothingServedIsLost();
     }
 
     private CoordinatorHost newCoordinator(int index) {
-        CoordinatorHost node = new CoordinatorHost("coordinator-" + index, this);
+        CoordinatorHost node = new CoordinatorHost(CoordinatorHost.nameOf(index), this);
+        node.front.connect(node);
+        for (CoordinatorHost other : raft.nodes) {
+            if (other.isAlive()) {
+                node.front.connect(other);
+                other.front.connect(node);
+            }
+        }
+        gateways.forEach(gateway -> gateway.connect(node));
         everyIncarnation.stream().filter(Host::isAlive).forEach(node::connect);
         ledger.connect(node);
         return node;

@@ -24,15 +24,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Haproxy;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.control.Role;
 import tipfleet.serving.api.OpenApi;
@@ -41,14 +38,10 @@ import tipfleet.serving.http.Wire.Response;
 import tipfleet.storage.blockjson.BlockJson;
 
 /** A real fleet as the outside meets it: through the gateway and the shipped balancer settings, and by the OpenAPI file. */
-@InBothReadModes
 class FrontDoorIT {
     private static final String TIP = Wire.request("GET", "/v1/tip");
     private static final String CALL =
             Wire.post("/rpc", "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}");
-
-    @Parameter
-    private ReadMode mode;
 
     @TempDir
     private Path directory;
@@ -59,7 +52,7 @@ class FrontDoorIT {
 
     @BeforeEach
     void startFleetAtATip() throws Exception {
-        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory, 3, 1).withTipRead(mode));
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory, 3, 1));
         replicas = fleet.nodes(Role.REPLICA);
         soon().until(() -> publish(Sample.block(0, 1, Sample.hash(0), 25, 4000)).status() == 202);
         for (LocalNode replica : replicas) {
@@ -154,9 +147,7 @@ class FrontDoorIT {
         assertThat(call(coordinator, "POST", "/v1/drain", "{\"replica\":\"replica-0\",\"drained\":true}")
                         .status())
                 .isEqualTo(200);
-        assertThat(call(coordinator, "POST", "/v1/members/write-off", "{\"seat\":\"nobody\"}")
-                        .status())
-                .isEqualTo(404);
+        assertThat(call(coordinator, "POST", "/v1/restore", "{}").status()).isEqualTo(200);
         assertThat(call(coordinator, "POST", "/v1/members/replace", "{}").status())
                 .isEqualTo(400);
         api.check("GET", "/v1/fleet", send(coordinator.endpoint().port(), Wire.request("GET", "/v1/fleet")));

@@ -11,15 +11,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.lab.fleet.FleetSettings;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.mesh.Topology;
@@ -27,17 +24,12 @@ import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 
-@InBothReadModes
 class FeedSinksIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    @Parameter
-    private ReadMode mode;
-
     @Test
     void theTipMovesThoughEveryReplicaThatPullsFromTheFeedHasAFullDisk(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet =
-                        LocalFleet.open(FleetSettings.onFreePorts(folder, 9, 1).withTipRead(mode));
+        try (LocalFleet fleet = LocalFleet.open(FleetSettings.onFreePorts(folder, 9, 1));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             Set<String> sinks = firstSinks(fleet);
             for (LocalNode node : fleet.nodes()) {

@@ -10,16 +10,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
@@ -29,20 +26,15 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One replica of a real fleet runs in this process, with a warm-up that the test controls. */
-@InBothReadModes
 class JoiningIT {
     private static final LedgerSettings LEDGER = LedgerSettings.of(7, 2_000, Duration.ofMillis(10));
 
     /** Ten times what a replica that holds the tip takes to join. */
     private static final Duration STAYS_OUT = Duration.ofSeconds(5);
 
-    @Parameter
-    private ReadMode mode;
-
     @Test
     void replicaStaysOutWhileItWarmsUpAndJoinsWhenTheWarmUpFails(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet =
-                        LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1).withTipRead(mode));
+        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedDestination feed = new FeedDestination(api, fleet.feed().url());
             try (Publisher publisher = Publisher.start(LEDGER, feed, 3, new Publisher.Listener() {})) {
@@ -72,10 +64,8 @@ class JoiningIT {
                 node.data(),
                 node.endpoint().port(),
                 fleet.coordinators(),
-                mode,
                 ImportPlan.Limits.DEFAULT,
                 StoreSettings.DEFAULT,
-                null,
                 Duration.ZERO,
                 null);
     }

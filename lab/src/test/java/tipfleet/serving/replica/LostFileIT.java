@@ -11,14 +11,11 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.lab.fleet.FleetSettings;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
@@ -26,19 +23,14 @@ import tipfleet.runtime.net.ApiClient;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tools.jackson.databind.JsonNode;
 
-@InBothReadModes
 class LostFileIT {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private final RandomBlocks blocks = new RandomBlocks(1, 20, 50);
 
-    @Parameter
-    private ReadMode mode;
-
     @Test
     void anOldFileThatNoReplicaHasStopsNoNewBlockAndPostingRestoresIt(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet =
-                        LocalFleet.start(FleetSettings.onFreePorts(folder, 1, 1).withTipRead(mode));
+        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 1, 1));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedClient feed = new FeedClient(api, fleet.feed().url());
             LocalNode replica = fleet.nodes(Role.REPLICA).getFirst();

@@ -1,7 +1,6 @@
 package tipfleet.serving.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -13,30 +12,22 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import tipfleet.lab.fleet.FleetSettings;
-import tipfleet.lab.fleet.InBothReadModes;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.synthetic.Derived;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
-import tipfleet.protocol.ReadMode;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
-import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.Folders;
 import tools.jackson.databind.JsonNode;
 
-@InBothReadModes
 class ReplicaRecoveryIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final LedgerSettings LEDGER = LedgerSettings.of(7, 2_000, Duration.ofMillis(10));
     private static final String HISTORY = "/v1/accounts/" + new Derived(7).address(0) + "/transactions?limit=100";
-
-    @Parameter
-    private ReadMode mode;
 
     private LocalFleet fleet;
     private ApiClient api;
@@ -44,7 +35,7 @@ class ReplicaRecoveryIT {
 
     @BeforeEach
     void start(@TempDir Path folder) throws Exception {
-        fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1).withTipRead(mode));
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1));
         api = new ApiClient(fleet.credentials());
         replicas = fleet.nodes(Role.REPLICA);
     }
@@ -72,8 +63,7 @@ class ReplicaRecoveryIT {
     }
 
     @Test
-    void aCoordinatorThatHasGoneBackGetsItsTipsFromTheReplicasUnlessTheOperatorSaysOtherwise(@TempDir Path backups)
-            throws Exception {
+    void aCoordinatorThatHasGoneBackGetsItsTipBackWithoutTheFeed(@TempDir Path backups) throws Exception {
         LocalNode coordinator = fleet.nodes(Role.COORDINATOR).getFirst();
         LocalNode replica = replicas.getFirst();
         publish(2);
@@ -90,26 +80,8 @@ class ReplicaRecoveryIT {
         replicas.forEach(LocalNode::stop);
         restore(coordinator, backups.resolve("old"));
         replicas.forEach(LocalNode::start);
-        await().atMost(PATIENCE)
-                .ignoreExceptions()
-                .until(
-                        () -> api.get(coordinator.url().resolve("/v1/fleet"), JsonNode.class, PATIENCE)
-                                .findValuesAsString("code"),
-                        List.of("feed_unheard")::equals);
-        assertThatThrownBy(() -> api.get(replica.url().resolve("/v1/tip"), JsonNode.class, PATIENCE))
-                .isInstanceOfSatisfying(
-                        ApiException.class,
-                        refusal -> assertThat(refusal.status()).isEqualTo(503));
-        // On an empty folder, so that the tips can only come from the replicas.
-        Folders.delete(fleet.feed().data());
-        fleet.feed().start();
-        assertThat(answer(replica, "/v1/tip")).isEqualTo(newTip);
-        assertThat(coordinator.log()).content().contains("the log had lost tips");
 
-        replicas.forEach(LocalNode::stop);
-        restore(coordinator, backups.resolve("old"));
-        replicas.forEach(node -> node.start(builder -> builder.command().addAll(List.of("--forget-epoch", "5"))));
-        assertThat(answer(replica, "/v1/tip")).isEqualTo(oldTip);
+        assertThat(answer(replica, "/v1/tip")).isEqualTo(newTip);
     }
 
     private static void restore(LocalNode node, Path backup) throws IOException, InterruptedException {

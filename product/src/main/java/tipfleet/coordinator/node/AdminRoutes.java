@@ -3,6 +3,7 @@ package tipfleet.coordinator.node;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,6 @@ import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.runtime.control.AdminClient.Drain;
 import tipfleet.runtime.control.AdminClient.Replacement;
-import tipfleet.runtime.control.AdminClient.WriteOff;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
@@ -50,7 +50,7 @@ final class AdminRoutes {
         server.route("GET", "/v1/fleet", this::fleet)
                 .route("POST", "/v1/drain", this::drain)
                 .route("POST", "/v1/members/replace", this::replace)
-                .route("POST", "/v1/members/write-off", this::writeOff);
+                .route("POST", "/v1/restore", this::restore);
     }
 
     private void fleet(ApiCall call) throws IOException, InterruptedException {
@@ -106,12 +106,10 @@ final class AdminRoutes {
         }
     }
 
-    private void writeOff(ApiCall call) throws IOException {
-        WriteOff writeOff = required("the body", call.json(WriteOff.class));
-        String seat = knownSeat(writeOff.seat());
-        LOG.warn("an operator has written off the log of {}", seat);
-        member.writeOff(seat);
-        call.respondJson(200, writeOff);
+    private void restore(ApiCall call) throws IOException {
+        LOG.warn("an operator has asked for a restore from the archive");
+        member.restore();
+        call.respondJson(200, Map.of());
     }
 
     /** Where to pass the call on to, if anywhere. */

@@ -3,7 +3,6 @@ package tipfleet.coordinator.node;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,9 +12,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.coordinator.raft.Reach;
 import tipfleet.coordinator.raft.Scheduler;
-import tipfleet.coordinator.raft.Setbacks;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.FleetStatus;
@@ -25,8 +26,12 @@ import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.protocol.poll.PollAnswer;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.DeadlineTimer;
+import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.MonotonicClock;
 
 /**
@@ -34,7 +39,7 @@ import tipfleet.runtime.os.MonotonicClock;
  * decided and answered by one thread. That loop's timers are exact to well under a millisecond. Methods are safe for
  * any thread unless they say otherwise.
  */
-final class CoordinatorHost {
+final class CoordinatorHost implements Replication.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
 
     /** The coordinator's state at one moment. */
@@ -43,16 +48,28 @@ final class CoordinatorHost {
     private final Scheduler thread;
     private final Coordinator coordinator;
     private final DeadlineTimer timer;
-    private final RaftMember member;
+    private final Replication replication;
+    private final TipPolls polls;
     private final SourcePlanner planner;
     private final Traffic traffic;
     private final Audience audience;
     private final Map<Command.Drain, CompletableFuture<Outcome>> drains = new HashMap<>();
-    private @Nullable Integer leadingTerm;
+    private volatile @Nullable Long leadingTerm;
+
+    /** That of the poll that the coordinator is waiting for. */
+    private @Nullable Long ticket;
+
     private long tipSinceNanos = MonotonicClock.nanos();
 
+    /** @param polls must run on the same loop */
     CoordinatorHost(
-            EventLoop loop, Executor planning, Policy policy, Group group, RaftMember.Host raft, Traffic traffic)
+            EventLoop loop,
+            Executor planning,
+            TipPolls polls,
+            Policy policy,
+            Group group,
+            RaftMember.Host raft,
+            Traffic traffic)
             throws IOException {
         this.thread = new LoopScheduler(loop);
         this.traffic = traffic;
@@ -60,16 +77,27 @@ final class CoordinatorHost {
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
         this.planner = new SourcePlanner(coordinator, thread, planning, traffic.openLinks::sum);
         this.audience = new Audience(traffic.replicasHeardAt::size, traffic::replicasHeardSince);
-        this.member = new RaftMember(group, raft, new Replication(this, audience, traffic));
+        this.replication = new Replication(group, raft, this);
+        this.polls = polls;
+        polls.onResult(this::polled);
     }
 
     void start() {
-        member.start();
+        member().start();
         thread.execute(this::lookAtAudience);
     }
 
     RaftMember member() {
-        return member;
+        return replication.member();
+    }
+
+    @Nullable
+    PollAnswer pollAnswer() {
+        return replication.pollAnswer();
+    }
+
+    boolean isLeading() {
+        return leadingTerm != null;
     }
 
     /** Only for events that {@link #post} runs. */
@@ -82,17 +110,14 @@ final class CoordinatorHost {
         thread.execute(() -> timer.run(event));
     }
 
-    void committed(Command command, Outcome outcome) {
+    @Override
+    public void committed(Command command, Outcome outcome) {
         post(now -> {
             coordinator.committed(command, now);
             if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event) && event instanceof ChainEvent.TipMoved) {
                 tipSinceNanos = now;
             }
-            if (outcome instanceof Outcome.ChainReplaced && command instanceof Command.AdoptChain adoption) {
-                LOG.warn(
-                        "the log had lost tips, as happens when most coordinator disks are old; took them from the replicas, up to epoch {}",
-                        adoption.chain().epoch());
-            }
+
             CompletableFuture<Outcome> asked = command instanceof Command.Drain drain ? drains.remove(drain) : null;
             if (asked != null) {
                 asked.complete(outcome);
@@ -100,22 +125,25 @@ final class CoordinatorHost {
         });
     }
 
-    void restore(ReplicatedState.Snapshot snapshot) {
+    @Override
+    public void restore(ReplicatedState.Snapshot snapshot) {
         post(now -> coordinator.restore(snapshot, now));
     }
 
-    void elected(int term, Setbacks setbacks) {
+    @Override
+    public void elected(long term) {
         post(now -> {
             leadingTerm = term;
             traffic.elections.increment();
-            coordinator.elected(term, setbacks.doubt(), setbacks.restart(), now);
-            LOG.info("leading in term {}", term);
+            coordinator.elected(term);
+            LOG.info("leading in term {}", Terms.text(term));
         });
     }
 
-    void deposed() {
+    @Override
+    public void deposed() {
         post(now -> {
-            LOG.info("no longer leading term {}", leadingTerm);
+            LOG.info("no longer leading");
             leadingTerm = null;
             coordinator.deposed();
             drains.values().forEach(asked -> asked.completeExceptionally(notLeading()));
@@ -123,8 +151,34 @@ final class CoordinatorHost {
         });
     }
 
-    void confirmed(int term, long round) {
+    @Override
+    public void confirmed(long term, long round) {
         post(now -> coordinator.roundConfirmed(term, round, now));
+    }
+
+    @Override
+    public void recordWritten(long term, long number) {
+        post(now -> coordinator.recordWritten(term, number, now));
+    }
+
+    @Override
+    public void askForChains(long term, long version) {
+        post(_ -> coordinator.askForChains(term, version));
+    }
+
+    @Override
+    public Reach reach() {
+        return new Reach(audience.size(), traffic.feedLinks.sum() > 0);
+    }
+
+    @Override
+    public void replaced() {
+        CoordinatorNode.exitReplaced(member().group().self());
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+        Lifecycle.crash(cause);
     }
 
     /** Completes when the command has committed, or fails with an {@link ApiException}. */
@@ -143,18 +197,26 @@ final class CoordinatorHost {
     }
 
     private CompletableFuture<Outcome> proposeHere(Command.Drain drain) {
-        Integer term = leadingTerm;
+        Long term = leadingTerm;
         if (term == null) {
             throw notLeading();
         }
         return drains.computeIfAbsent(drain, command -> {
-            member.propose(term, List.of(Replication.encode(command)));
+            replication.propose(term, command);
             return new CompletableFuture<>();
         });
     }
 
     private static ApiException notLeading() {
         return new ApiException(503, "no_leader", "the coordinator has no leader just now");
+    }
+
+    private void polled() {
+        PollResult result = polls.latest();
+        if (ticket != null && result.covers(ticket)) {
+            ticket = null;
+            post(now -> coordinator.polled(result.tip(), now));
+        }
     }
 
     private void lookAtAudience() {
@@ -166,13 +228,28 @@ final class CoordinatorHost {
         @Override
         public void propose(long term, Command command) {
             traffic.proposals.increment();
-            member.propose(Math.toIntExact(term), List.of(Replication.encode(command)));
+            replication.propose(term, command);
         }
 
         @Override
         public void startRound(long term, long round) {
             traffic.rounds.increment();
-            member.confirm(Math.toIntExact(term), round);
+            replication.confirm(term, round);
+        }
+
+        @Override
+        public void writeRecord(long term, long number) {
+            replication.writeRecord(term, number);
+        }
+
+        @Override
+        public void pollTip() {
+            ticket = polls.ticket();
+        }
+
+        @Override
+        public void chainOffered(StampedChain copy) {
+            replication.chainOffered(copy.term(), copy.chain());
         }
 
         @Override

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.Registered;
-import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.os.Metrics;
 
 /** A node's metrics. Those that only the leader knows are 0 or absent on the others, so alert on the maximum. */
@@ -46,8 +46,8 @@ final class CoordinatorMetrics {
                 "Time since this node saw the tip move.",
                 () -> reporter.observe().tipAgeNanos() / 1e9);
         gauge("tipfleet_fleet_tip_height", "The tip's height.", status -> {
-            Tip tip = status.chain().tip();
-            return tip == null ? Double.NaN : tip.block().height();
+            TipId tip = status.tip();
+            return tip == null ? Double.NaN : tip.height();
         });
         gauge("tipfleet_fleet_head_height", "The height of the newest registered block.", status -> {
             Registered head = status.chain().head();
@@ -103,11 +103,10 @@ final class CoordinatorMetrics {
                 "tipfleet_fleet_benchings_total",
                 "Replicas benched in this node's present term as leader.",
                 () -> ifLeading(reporter.observe().status(), FleetStatus.Leading::benchings));
-        Metrics.counter(
-                registry,
-                "tipfleet_fleet_handover_slides_total",
-                "Handovers put off in this node's present term as leader.",
-                () -> ifLeading(reporter.observe().status(), FleetStatus.Leading::slides));
+        leaderGauge(
+                "tipfleet_fleet_unrecorded_seconds",
+                "How long the archive has been asked for a record of the tip without storing one.",
+                leading -> leading.unrecordedNanos() / 1e9);
     }
 
     private void cluster(RaftMember member) {
@@ -149,6 +148,7 @@ final class CoordinatorMetrics {
                 "tipfleet_coordinator_sent_messages_total",
                 "Messages to replicas and feeds.",
                 traffic.sent::sum);
+        Metrics.counter(registry, "tipfleet_coordinator_polls_total", "Polls answered.", traffic.polls::sum);
         Metrics.counter(
                 registry, "tipfleet_coordinator_quorum_rounds_total", "Quorum rounds begun.", traffic.rounds::sum);
         Metrics.counter(

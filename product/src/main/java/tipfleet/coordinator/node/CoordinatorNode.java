@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,8 +20,11 @@ import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.DiskLogFile;
 import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.coordinator.raft.ReplacedException;
 import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Network;
@@ -33,6 +36,7 @@ import tipfleet.runtime.os.LowPriority;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Archive;
 
 /**
  * One coordinator node. It has three busy threads, so that none of their work can delay another's:
@@ -46,6 +50,7 @@ import tipfleet.runtime.os.SetupException;
  */
 public final class CoordinatorNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+    private static final int EXIT_REPLACED = 1;
     private static final String LOG_FILE = "raft.log";
     private static final String MOVES_FILE = "moves.json";
     private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(1);
@@ -55,7 +60,8 @@ public final class CoordinatorNode implements AutoCloseable {
     private final Resources resources;
     private final RaftMember member;
 
-    private CoordinatorNode(CoordinatorSettings settings, Network network, Resources resources) throws IOException {
+    private CoordinatorNode(CoordinatorSettings settings, Network network, Archive archive, Resources resources)
+            throws IOException {
         this.resources = resources;
         Group group = new Group(
                 settings.id(), List.copyOf(settings.seats().endpoints().keySet()));
@@ -69,28 +75,25 @@ public final class CoordinatorNode implements AutoCloseable {
         EventLoopGroup fleetLoops = stoppedAtClose(SpillingLoops.create("fleet", traffic.openLinks::sum));
         EventLoop fleetLoop = fleetLoops.next();
 
-        PeerLinks peers = new PeerLinks(
-                network,
-                peerLoop,
-                new PeerLinks.Introduction(
-                        group,
-                        Objects.requireNonNull(settings.seats().endpoints().get(settings.id()))),
-                moves);
+        PeerLinks peers = new PeerLinks(network, peerLoop, group, moves);
+        DiskLogFile log = new DiskLogFile(data.resolve(LOG_FILE));
+        RaftMember.upgrade(log, LogMigration::replay);
         RaftMember.Host raft = new RaftMember.Host(
-                new DiskLogFile(data.resolve(LOG_FILE)),
+                log,
+                new ArchiveRecords(archive, Thread::startVirtualThread),
                 logThread,
                 new LoopScheduler(peerLoop),
                 peers::send,
                 new Random(),
                 InstantSource.system());
-        CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, settings.policy(), group, raft, traffic);
+        TipPolls polls = resources.add(TipPolls.start(network, fleetLoop, settings.seats()));
+        CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, polls, settings.policy(), group, raft, traffic);
         member = host.member();
         FleetLinks links = new FleetLinks(host, moves.book(), traffic);
         moves.onChange(links::announceMoves);
 
         ApiClient api = resources.add(network.apiClient());
-        FleetReporter reporter = new FleetReporter(
-                settings.id(), host, moves.book(), api, settings.policy().fleetSize());
+        FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api);
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, traffic);
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
@@ -104,7 +107,7 @@ public final class CoordinatorNode implements AutoCloseable {
         admin.start();
         // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
         Thread.ofPlatform().daemon().name("rehearsal").start(Rehearsal::run);
-        logThread.schedule(() -> remindWhileRecovering(logThread), FIRST_REMINDER.toNanos());
+        logThread.schedule(() -> remindWhileRecovering(logThread, peers, admin.endpoint()), FIRST_REMINDER.toNanos());
         LOG.info("{} is listening at {}", settings.id(), reporter.url(admin.endpoint()));
     }
 
@@ -118,10 +121,14 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    public static CoordinatorNode start(CoordinatorSettings settings, Network network) throws IOException {
+    public static CoordinatorNode start(CoordinatorSettings settings, Network network, Archive archive)
+            throws IOException {
         Resources resources = new Resources();
         try {
-            return new CoordinatorNode(settings, network, resources);
+            return new CoordinatorNode(settings, network, archive, resources);
+        } catch (ReplacedException e) {
+            resources.close();
+            throw new SetupException(String.valueOf(e.getMessage()), e);
         } catch (IOException | RuntimeException e) {
             resources.close();
             throw e;
@@ -140,6 +147,12 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.close();
     }
 
+    /** Ends the process of a node that a later one has replaced. */
+    static void exitReplaced(String id) {
+        LOG.error("stopping for good: {}", ReplacedException.explanation(id));
+        Runtime.getRuntime().halt(EXIT_REPLACED);
+    }
+
     private boolean followsAnother() {
         return member.leader().filter(member.group().peers()::contains).isPresent();
     }
@@ -149,13 +162,22 @@ public final class CoordinatorNode implements AutoCloseable {
         return id + " of " + String.join(",", seats.endpoints().keySet());
     }
 
-    private void remindWhileRecovering(Scheduler thread) {
-        if (!member.status().role().votes()) {
-            if (!member.awaited().isEmpty()) {
-                LOG.warn("{}", Alarms.recovering(member.awaited()));
-            }
-            thread.schedule(() -> remindWhileRecovering(thread), LATER_REMINDERS.toNanos());
-        }
+    private void remindWhileRecovering(Scheduler thread, PeerLinks peers, Endpoint own) {
+        Optional<String> advice = member.obstacle()
+                .map(obstacle -> peers.seatIsElsewhere()
+                        .map(seat -> moveAdvice(seat, own))
+                        .orElse(obstacle));
+        advice.ifPresent(text -> LOG.warn("this node takes no part yet: {}", text));
+        thread.schedule(
+                () -> remindWhileRecovering(thread, peers, own),
+                (advice.isPresent() ? LATER_REMINDERS : FIRST_REMINDER).toNanos());
+    }
+
+    private String moveAdvice(Endpoint seat, Endpoint own) {
+        return ("the other nodes look for %1$s at %2$s, and do not find this process there. If it replaces that one, make"
+                        + " sure that the old one is stopped, and run `tipfleet members replace %1$s %3$s`. No other"
+                        + " node's settings need to change")
+                .formatted(member.group().self(), seat, own);
     }
 
     private EventLoopGroup stoppedAtClose(EventLoopGroup loops) {

@@ -13,22 +13,28 @@ import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.roster.RosterUpdate;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.control.Downlink.ForFeed;
+import tipfleet.runtime.control.Downlink.ForGateway;
 import tipfleet.runtime.control.Downlink.ForReplica;
 import tipfleet.runtime.control.Move;
+import tipfleet.runtime.control.RosterLinks;
+import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.Link;
 import tipfleet.runtime.net.LinkHandler;
 import tipfleet.runtime.net.Service;
 import tipfleet.runtime.os.MonotonicClock;
 
-/** The links that replicas and the feed dial to this node. They are spread over the fleet's event loops. */
+/** The links that replicas, feeds and gateways dial to this node. They are spread over the fleet's event loops. */
 final class FleetLinks {
     private final CoordinatorHost host;
     private final Coordinator coordinator;
     private final AddressBook book;
     private final Traffic traffic;
+    private final PollResponder polls;
+    private final Gateways gateways = new Gateways();
     private final Replicas replicas = new Replicas();
     private final Feeds feeds = new Feeds();
 
@@ -37,16 +43,22 @@ final class FleetLinks {
         this.coordinator = host.coordinator();
         this.book = book;
         this.traffic = traffic;
+        this.polls = new PollResponder(host.member().group().self(), host::pollAnswer, host::isLeading, book, traffic);
     }
 
     List<Service.Offer<?, ?>> offers() {
         return List.of(
-                CoordinatorLinks.REPLICA_SERVICE.handledBy(replicas), CoordinatorLinks.FEED_SERVICE.handledBy(feeds));
+                CoordinatorLinks.REPLICA_SERVICE.handledBy(replicas),
+                CoordinatorLinks.FEED_SERVICE.handledBy(feeds),
+                RosterLinks.SERVICE.handledBy(gateways),
+                TipPolls.SERVICE.handledBy(polls));
     }
 
     void announceMoves() {
         replicas.announceMoves();
         feeds.announceMoves();
+        gateways.announceMoves();
+        polls.announceMoves();
     }
 
     /** Links that bring {@code U}, and take back {@code M} wrapped as {@code D}. */
@@ -122,9 +134,13 @@ final class FleetLinks {
          * would keep every one of them going round for as long as the overload that they cause.
          */
         @Override
-        void onReceived(Connection connection, ToCoordinator renewal) {
+        void onReceived(Connection connection, ToCoordinator message) {
+            if (message instanceof ToCoordinator.ChainOffer) {
+                host.post(now -> coordinator.fromReplica(connection, message, now));
+                return;
+            }
             connection.heardAt.setRelease(MonotonicClock.nanos());
-            if (connection.unread.getAndSet(renewal) == null) {
+            if (connection.unread.getAndSet(message) == null) {
                 host.post(now -> coordinator.fromReplica(
                         connection, Objects.requireNonNull(connection.unread.getAndSet(null)), now));
             }
@@ -134,6 +150,28 @@ final class FleetLinks {
         void onClosed(Connection connection) {
             traffic.replicasHeardAt.remove(connection.heardAt);
             host.post(now -> coordinator.replicaLinkClosed(connection));
+        }
+    }
+
+    private final class Gateways extends Links<Boolean, RosterUpdate, ForGateway> {
+        @Override
+        ForGateway wrap(@Nullable RosterUpdate message, List<Move> moves) {
+            return new ForGateway(message, moves);
+        }
+
+        @Override
+        void onOpened(Connection connection) {
+            host.post(now -> coordinator.gatewayLinkOpened(connection));
+        }
+
+        @Override
+        void onReceived(Connection connection, Boolean message) {
+            // Gateways only listen.
+        }
+
+        @Override
+        void onClosed(Connection connection) {
+            host.post(now -> coordinator.gatewayLinkClosed(connection));
         }
     }
 
@@ -151,7 +189,7 @@ final class FleetLinks {
 
         @Override
         void onReceived(Connection connection, FromFeed message) {
-            host.post(now -> coordinator.fromFeed(connection, message));
+            host.post(now -> coordinator.fromFeed(connection, message, now));
         }
 
         @Override

@@ -2,7 +2,6 @@ package tipfleet.coordinator.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.stream.Collectors.toMap;
 
 import java.net.URI;
 import java.util.List;
@@ -13,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.node.CoordinatorHost.Observation;
 import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
-import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.ApiClient;
-import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.MonotonicClock;
 
 /** Turns what this node knows into a {@link FleetView}. Safe for any thread but the coordinator's. */
@@ -35,16 +34,15 @@ final class FleetReporter {
     private final RaftMember member;
     private final AddressBook book;
     private final ApiClient api;
-    private final int fleetSize;
+
     private @Nullable Observation latest;
 
-    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api, int fleetSize) {
+    FleetReporter(String self, CoordinatorHost host, AddressBook book, ApiClient api) {
         this.self = self;
         this.host = host;
         this.member = host.member();
         this.book = book;
         this.api = api;
-        this.fleetSize = fleetSize;
     }
 
     synchronized Observation observe() {
@@ -71,7 +69,7 @@ final class FleetReporter {
                         .filter(FleetStatus.Replica::holdsTipBack)
                         .map(FleetStatus.Replica::id)
                         .toList(),
-                Alarms.of(seen, member, fleetSize),
+                Alarms.of(seen, member),
                 members(),
                 seen.peers().feeds().stream()
                         .findFirst()
@@ -89,26 +87,26 @@ final class FleetReporter {
     }
 
     private static FleetView.@Nullable TipView tip(Observation seen) {
-        Tip tip = seen.status().chain().tip();
+        TipId tip = seen.status().tip();
+        Tip chosen = seen.status().chain().tip();
         return tip == null
                 ? null
                 : new FleetView.TipView(
-                        tip.block().height(),
-                        tip.block().hash(),
+                        tip.height(),
+                        tip.hash(),
                         tip.epoch(),
-                        tip.finalHeight(),
+                        chosen == null ? 0 : chosen.finalHeight(),
                         NANOSECONDS.toMillis(seen.tipAgeNanos()));
     }
 
     private static List<FleetView.Replica> replicas(Observation seen) {
-        Map<String, String> urls =
-                seen.peers().replicas().stream().collect(toMap(Peer::id, peer -> "http://" + front(peer)));
+
         return seen.status().replicas().stream()
                 .map(replica -> new FleetView.Replica(
                         replica.id(),
                         replica.state(),
                         replica.drained(),
-                        urls.get(replica.id()),
+                        replica.state() == ReplicaState.GONE ? null : "http://" + replica.queries(),
                         replica.height(),
                         replica.trouble()))
                 .toList();
@@ -144,10 +142,5 @@ final class FleetReporter {
                                     status.end().index());
                 })
                 .toList();
-    }
-
-    /** A replica is known by its internal port, and its URL has the one before. */
-    private static Endpoint front(Peer peer) {
-        return new Endpoint(peer.api().host(), Math.max(0, peer.api().port() - Ports.internal(0)));
     }
 }

@@ -18,8 +18,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * This node's address book, kept on disk. Moves spread by gossip and not through the log, because a node must be
- * replaceable while there is no quorum. That is safe: the newcomer recovers only once a majority dials it in place of
- * its predecessor, which then has nobody to form a quorum with.
+ * replaceable while there is no quorum. An address decides only who is spoken to. Start numbers keep the
+ * newcomer's predecessor out of every quorum.
  */
 final class MoveRegister {
     private static final Logger LOG = LoggerFactory.getLogger(MoveRegister.class);

@@ -4,12 +4,17 @@ import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Envelope;
 import tipfleet.coordinator.raft.Group;
+import tipfleet.coordinator.raft.PeerMessage;
 import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.Move;
@@ -23,21 +28,36 @@ import tipfleet.runtime.os.Resources;
 
 /**
  * The links between coordinator nodes, on a port and an event loop of their own so that no storm of replicas delays a
- * heartbeat. A node sends only on the links that it dialled, so whoever is not at a seat's address hears nothing.
+ * heartbeat.
+ *
+ * <p>A node sends only on the links that it dialled, and listens only to the process that it last found at each seat's
+ * address. So a second process under a running node's name, started by mistake elsewhere, disturbs nobody. It is told
+ * where the seat is, and takes over only when an operator moves the seat to it.
  */
 final class PeerLinks {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
-    private static final Service<Up, Moves> SERVICE = Service.of("raft/1", Up.class, Moves.class, MAX_MESSAGE_BYTES);
+    private static final Service<Up, Greeting> SERVICE =
+            Service.of("raft/2", Up.class, Greeting.class, MAX_MESSAGE_BYTES);
 
     sealed interface Up {}
 
-    /** The first message on a link. */
-    record Introduction(Group group, Endpoint endpoint) implements Up {}
+    /** The first message on a link. {@code process} is a random number. */
+    record Introduction(Group group, long process) implements Up {}
 
     record Carried(Envelope envelope) implements Up {}
 
-    record Moves(List<Move> moves) {}
+    /**
+     * The answer to an introduction, repeated when a seat moves and for as long as the dialler is ignored.
+     *
+     * @param numbers tell a process that was replaced so
+     * @param seatIsAt where the dialler's seat is taken to be, if the dialler has not been found there
+     */
+    record Greeting(
+            long process,
+            List<Move> moves,
+            StartNumbers numbers,
+            @Nullable Endpoint seatIsAt) {}
 
     private final Network network;
     private final EventLoop loop;
@@ -46,10 +66,16 @@ final class PeerLinks {
     private final AddressBook book;
     private final Map<String, Link<Up>> outgoing = new ConcurrentHashMap<>();
 
-    PeerLinks(Network network, EventLoop loop, Introduction self, MoveRegister register) {
+    /** The process at each seat's address. It outlives the link, so that a cut in one direction leaves the other. */
+    private final Map<String, Long> seated = new HashMap<>();
+
+    /** Where each peer that ignores this process looks for its seat. */
+    private final Map<String, Endpoint> ignoredBy = new ConcurrentHashMap<>();
+
+    PeerLinks(Network network, EventLoop loop, Group group, MoveRegister register) {
         this.network = network;
         this.loop = loop;
-        this.self = self;
+        this.self = new Introduction(group, new Random().nextLong());
         this.register = register;
         this.book = register.book();
     }
@@ -61,10 +87,13 @@ final class PeerLinks {
                 book,
                 self.group().peers(),
                 (seat, node) -> network.dial(
-                        loop, new Endpoint(node.host(), Ports.relay(node.port())), SERVICE, new Outgoing(seat))));
+                        loop,
+                        new Endpoint(node.host(), Ports.relay(node.port())),
+                        SERVICE,
+                        new Outgoing(seat, member))));
         register.onChange(() -> {
             dialers.refresh();
-            loop.execute(incoming::announceMoves);
+            loop.execute(incoming::greetAll);
         });
         dialers.refresh();
     }
@@ -77,11 +106,18 @@ final class PeerLinks {
         }
     }
 
-    private final class Outgoing implements LinkHandler<Moves, Up> {
-        private final String seat;
+    /** Where a peer looks for this node's seat, if it does not find this process there. Safe for any thread. */
+    Optional<Endpoint> seatIsElsewhere() {
+        return ignoredBy.values().stream().findAny();
+    }
 
-        Outgoing(String seat) {
+    private final class Outgoing implements LinkHandler<Greeting, Up> {
+        private final String seat;
+        private final RaftMember member;
+
+        Outgoing(String seat, RaftMember member) {
             this.seat = seat;
+            this.member = member;
         }
 
         @Override
@@ -91,59 +127,67 @@ final class PeerLinks {
         }
 
         @Override
-        public void received(Link<Up> link, Moves moves) {
-            register.learn(moves.moves());
+        public void received(Link<Up> link, Greeting greeting) {
+            seated.put(seat, greeting.process());
+            ignoredBy.compute(seat, (_, _) -> greeting.seatIsAt());
+            register.learn(greeting.moves());
+            member.learn(greeting.numbers());
         }
 
         @Override
         public void closed(Link<Up> link) {
-            outgoing.remove(seat, link);
+            if (outgoing.remove(seat, link)) {
+                ignoredBy.remove(seat);
+            }
         }
     }
 
-    private final class Incoming implements LinkHandler<Up, Moves> {
+    private final class Incoming implements LinkHandler<Up, Greeting> {
         private final RaftMember member;
-        private final Map<Link<Moves>, Introduction> peers = new HashMap<>();
+        private final Map<Link<Greeting>, Introduction> peers = new HashMap<>();
 
         Incoming(RaftMember member) {
             this.member = member;
         }
 
         @Override
-        public void opened(Link<Moves> link) {
-            link.send(new Moves(book.moves()));
-        }
+        public void opened(Link<Greeting> link) {}
 
         @Override
-        public void received(Link<Moves> link, Up message) {
+        public void received(Link<Greeting> link, Up message) {
             Introduction peer = peers.get(link);
             if (message instanceof Introduction introduction) {
                 admit(link, introduction);
-            } else if (message instanceof Carried(Envelope envelope) && peer != null && isSeated(peer)) {
-                member.receive(peer.group().self(), envelope);
+            } else if (message instanceof Carried(Envelope envelope) && peer != null) {
+                if (isSeated(peer)) {
+                    ignoredBy.remove(peer.group().self());
+                    member.receive(peer.group().self(), envelope);
+                } else if (envelope.message() instanceof PeerMessage.Hello) {
+                    greet(link, peer);
+                }
             }
         }
 
         @Override
-        public void closed(Link<Moves> link) {
+        public void closed(Link<Greeting> link) {
             Introduction peer = peers.remove(link);
             if (peer != null && isSeated(peer) && !peers.containsValue(peer)) {
                 member.disconnected(peer.group().self());
             }
         }
 
-        void announceMoves() {
-            List.copyOf(peers.keySet()).forEach(this::opened);
+        void greetAll() {
+            Map.copyOf(peers).forEach(this::greet);
         }
 
-        private void admit(Link<Moves> link, Introduction peer) {
+        private void admit(Link<Greeting> link, Introduction peer) {
             Group theirs = peer.group();
             if (theirs.seats().equals(self.group().seats()) && !theirs.equals(self.group())) {
                 peers.put(link, peer);
+                greet(link, peer);
             } else {
                 LOG.warn(
-                        "ignoring the node at {}: it is {} of {}, and this one is {} of {}",
-                        peer.endpoint(),
+                        "ignoring a node that is {} of {}, since this one is {} of {}",
                         theirs.self(),
                         theirs.seats(),
                         self.group().self(),
@@ -151,8 +195,14 @@ final class PeerLinks {
             }
         }
 
+        private void greet(Link<Greeting> link, Introduction peer) {
+            Endpoint seatIsAt =
+                    isSeated(peer) ? null : book.endpoint(peer.group().self());
+            link.send(new Greeting(self.process(), book.moves(), member.startNumbers(), seatIsAt));
+        }
+
         private boolean isSeated(Introduction peer) {
-            return !book.movedFrom(peer.group().self(), peer.endpoint());
+            return Long.valueOf(peer.process()).equals(seated.get(peer.group().self()));
         }
     }
 }

@@ -10,6 +10,7 @@ import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.roster.ReplicaAddresses;
 
 /** Made-up blocks and peers, for exercising a coordinator without a ledger. */
 final class Pretence {
@@ -18,6 +19,11 @@ final class Pretence {
     /** Its addresses are never dialled. */
     static Peer peer(String id) {
         return new Peer(id, new Endpoint(id + ".invalid", 7101), new Endpoint(id + ".invalid", 7102));
+    }
+
+    static ReplicaAddresses addresses(String id) {
+        Peer peer = peer(id);
+        return new ReplicaAddresses(new Endpoint(id + ".invalid", 7100), peer.api(), peer.relay());
     }
 
     static BlockInfo childOf(@Nullable BlockInfo parent) {

@@ -4,14 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.ReadMode;
-import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.LivePeers;
@@ -23,10 +22,11 @@ import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
-import tipfleet.protocol.replica.Confirmation;
-import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.ReplicaSession;
 import tipfleet.protocol.replica.SessionEffects;
+import tipfleet.protocol.replica.Standing;
+import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.control.Downlink.ForFeed;
 import tipfleet.runtime.control.Downlink.ForReplica;
@@ -67,9 +67,9 @@ final class Rehearsal implements Effects {
         }
         BlockInfo head = null;
         for (int term = 1; term <= TERMS; term++) {
-            coordinator.elected(term, 0, 0, now);
+            coordinator.elected(Terms.of(1, term));
             pass(BLOCK_INTERVAL);
-            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed"), 0, 0, false));
+            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed")));
             LivePeers peers = coordinator.livePeers();
             coordinator.assignSources(Topology.plan(peers.feeds(), peers.replicas(), peers.serving()));
             for (int block = 0; block < BLOCKS_PER_TERM; block++) {
@@ -84,12 +84,28 @@ final class Rehearsal implements Effects {
 
     @Override
     public void propose(long term, Command command) {
-        events.add(() -> coordinator.committed(Replication.decode(Replication.encode(command)), now));
+        events.add(() -> coordinator.committed(StateEncoding.command(StateEncoding.encode(command)), now));
     }
 
     @Override
     public void startRound(long term, long round) {
         events.add(() -> coordinator.roundConfirmed(term, round, now));
+    }
+
+    @Override
+    public void writeRecord(long term, long number) {
+        events.add(() -> coordinator.recordWritten(term, number, now));
+    }
+
+    @Override
+    public void pollTip() {
+        events.add(() ->
+                coordinator.polled(TipId.of(1, coordinator.status(now).chain().tip()), now));
+    }
+
+    @Override
+    public void chainOffered(StampedChain copy) {
+        // None is asked for.
     }
 
     @Override
@@ -101,7 +117,7 @@ final class Rehearsal implements Effects {
     public void peersChanged() {}
 
     private void fromFeed(FromFeed message) {
-        coordinator.fromFeed(feed, sent(CoordinatorLinks.FEED_SERVICE.up(), message));
+        coordinator.fromFeed(feed, sent(CoordinatorLinks.FEED_SERVICE.up(), message), now);
     }
 
     private void pass(long nanos) {
@@ -127,8 +143,8 @@ final class Rehearsal implements Effects {
                 () -> coordinator.fromReplica(this, sent(CoordinatorLinks.REPLICA_SERVICE.up(), message), now));
 
         StandIn(String id) {
-            session = new ReplicaSession(Pretence.peer(id), 1, ReadMode.LEASE, Chain.EMPTY, this);
-            chainChanged(Chain.EMPTY);
+            session = new ReplicaSession(id, Pretence.addresses(id), 1, StampedChain.EMPTY, this);
+            chainChanged(StampedChain.EMPTY);
         }
 
         @Override
@@ -138,26 +154,21 @@ final class Rehearsal implements Effects {
         }
 
         @Override
-        public void chainChanged(Chain chain) {
-            events.add(() -> session.holdingsChanged(Pretence.holdingAll(chain), now));
+        public void chainChanged(StampedChain copy) {
+            events.add(() -> session.holdingsChanged(Pretence.holdingAll(copy.chain()), now));
         }
 
         @Override
         public void sourcesChanged(Sources sources) {}
 
         @Override
-        public void permitChanged(@Nullable ReadPermit permit) {}
+        public void rosterChanged(Roster roster) {}
 
         @Override
-        public void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal) {}
+        public void standingChanged(Standing standing) {}
 
         @Override
-        public void remember(Chain chain) {}
-
-        @Override
-        public boolean hasFile(BlockInfo block) {
-            return true;
-        }
+        public void tipWasLost(Tip tip) {}
 
         @Override
         public void left() {}

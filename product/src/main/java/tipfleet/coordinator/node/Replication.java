@@ -1,83 +1,185 @@
 package tipfleet.coordinator.node;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.LogListener;
+import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.Reach;
-import tipfleet.coordinator.raft.Setbacks;
+import tipfleet.coordinator.raft.ReplicaChain;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
-import tipfleet.runtime.net.Codec;
-import tipfleet.runtime.os.Lifecycle;
+import tipfleet.protocol.poll.PollAnswer;
+import tipfleet.protocol.poll.TipId;
 
 /**
- * Carries the log's events over to the thread that owns the coordinator. It keeps a second copy of the replicated state
- * on the log's thread, so that a snapshot never waits for that other thread, or stalls it.
+ * The replicated log in the coordinator's own types. Its methods are safe for any thread.
+ *
+ * <p>It keeps a copy of the replicated state on the log's thread, so that snapshots, records and answers to polls never
+ * wait for the coordinator's thread, or stall it.
  */
-final class Replication implements LogListener {
-    private static final Codec<Command> COMMANDS = new Codec<>(Command.class);
-    private static final Codec<ReplicatedState.Snapshot> SNAPSHOTS = new Codec<>(ReplicatedState.Snapshot.class);
+public final class Replication {
+    /** Called on the log's thread unless stated, so no method may block. {@link LogListener} has the promises. */
+    public interface Listener {
+        void committed(Command command, Outcome outcome);
 
-    private final CoordinatorHost host;
-    private final Audience audience;
-    private final Traffic traffic;
-    private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+        void restore(ReplicatedState.Snapshot snapshot);
 
-    Replication(CoordinatorHost host, Audience audience, Traffic traffic) {
-        this.traffic = traffic;
-        this.audience = audience;
-        this.host = host;
+        void elected(long term);
+
+        void deposed();
+
+        /** Called on any thread. */
+        void confirmed(long term, long round);
+
+        void recordWritten(long term, long number);
+
+        void askForChains(long term, long version);
+
+        /** Called on any thread. */
+        Reach reach();
+
+        /** A later process has this node's name, so this one must end. */
+        void replaced();
+
+        void failed(Throwable cause);
     }
 
-    static Bytes encode(Command command) {
-        return Bytes.wrap(COMMANDS.encode(command));
+    private final Listener listener;
+    private final RaftMember member;
+    private volatile @Nullable PollAnswer pollAnswer;
+
+    public Replication(Group group, RaftMember.Host host, Listener listener) throws IOException {
+        this.listener = listener;
+        this.member = new RaftMember(group, host, new Applier(), new StateEncoding());
     }
 
-    static Command decode(Bytes command) {
-        return COMMANDS.decode(command.array());
+    public RaftMember member() {
+        return member;
     }
 
-    @Override
-    public void apply(Bytes bytes) {
-        Command command = decode(bytes);
-        Outcome outcome = state.apply(command);
-        host.committed(command, outcome);
+    public void propose(long term, Command command) {
+        member.propose(term, List.of(StateEncoding.encode(command)));
     }
 
-    @Override
-    public Bytes snapshot() {
-        return Bytes.wrap(SNAPSHOTS.encode(state.snapshot()));
+    public void confirm(long term, long round) {
+        member.confirm(term, round);
     }
 
-    @Override
-    public void restore(Bytes bytes) {
-        ReplicatedState.Snapshot snapshot = SNAPSHOTS.decode(bytes.array());
-        state = new ReplicatedState(snapshot);
-        host.restore(snapshot);
+    public void writeRecord(long term, long number) {
+        member.writeRecord(term, number);
     }
 
-    @Override
-    public void elected(int term, Setbacks setbacks) {
-        host.elected(term, setbacks);
+    public void chainOffered(long term, Chain chain) {
+        member.offer(new ReplicaChain(term, chain.version(), StateEncoding.encode(chain)));
     }
 
-    @Override
-    public void deposed() {
-        host.deposed();
+    /**
+     * What this node tells a poll: the same object until it changes, and null while it must be silent. From a restart or
+     * a stop it is silent until it has caught up, and has applied a start of its present generation. A seed's last start
+     * may be older than a tip that was served.
+     */
+    public @Nullable PollAnswer pollAnswer() {
+        return pollAnswer;
     }
 
-    @Override
-    public void confirmed(int term, long round) {
-        host.confirmed(term, round);
-    }
+    private final class Applier implements LogListener {
+        private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+        private @Nullable Integer caughtUpIn;
+        private StartNumbers startNumbers = StartNumbers.NONE;
 
-    @Override
-    public Reach reach() {
-        return new Reach(audience.size(), traffic.feedLinks.sum() > 0);
-    }
+        @Override
+        public void apply(Bytes bytes) {
+            Command command = StateEncoding.command(bytes);
+            Outcome outcome = state.apply(command);
+            listener.committed(command, outcome);
+            updatePollAnswer();
+        }
 
-    @Override
-    public void failed(Throwable cause) {
-        Lifecycle.crash(cause);
+        @Override
+        public Bytes snapshot() {
+            return StateEncoding.encode(state.snapshot());
+        }
+
+        @Override
+        public void restore(Bytes bytes) {
+            ReplicatedState.Snapshot snapshot = StateEncoding.snapshot(bytes);
+            state = new ReplicatedState(snapshot);
+            listener.restore(snapshot);
+            updatePollAnswer();
+        }
+
+        @Override
+        public void caughtUp(int generation) {
+            caughtUpIn = generation;
+            updatePollAnswer();
+        }
+
+        @Override
+        public void stopped() {
+            caughtUpIn = null;
+            updatePollAnswer();
+        }
+
+        @Override
+        public void startNumbersChanged(StartNumbers numbers) {
+            startNumbers = numbers;
+            updatePollAnswer();
+        }
+
+        @Override
+        public void elected(long term) {
+            listener.elected(term);
+        }
+
+        @Override
+        public void deposed() {
+            listener.deposed();
+        }
+
+        @Override
+        public void confirmed(long term, long round) {
+            listener.confirmed(term, round);
+        }
+
+        @Override
+        public void recordWritten(long term, long number) {
+            listener.recordWritten(term, number);
+        }
+
+        @Override
+        public void askForChains(long term, long version) {
+            listener.askForChains(term, version);
+        }
+
+        @Override
+        public Reach reach() {
+            return listener.reach();
+        }
+
+        @Override
+        public void replaced() {
+            listener.replaced();
+        }
+
+        @Override
+        public void failed(Throwable cause) {
+            listener.failed(cause);
+        }
+
+        private void updatePollAnswer() {
+            TipId started = state.started();
+            boolean speaks = started != null && caughtUpIn != null && started.generation() == caughtUpIn;
+            PollAnswer answer = started != null && speaks ? new PollAnswer(started, startNumbers) : null;
+            if (!Objects.equals(answer, pollAnswer)) {
+                pollAnswer = answer;
+            }
+        }
     }
 }

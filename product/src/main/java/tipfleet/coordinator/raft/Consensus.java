@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tipfleet.coordinator.raft.Translation.Batch;
-import tipfleet.coordinator.raft.Translation.Seat;
+import tipfleet.coordinator.raft.LogImage.Position;
+import tipfleet.coordinator.raft.MicroRaftModels.Batch;
+import tipfleet.coordinator.raft.MicroRaftModels.Seat;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
 
-/** A recovered member's MicroRaft node. Owned by the log's thread, except where stated. */
+/** A member's MicroRaft node, in one generation. Owned by the log's thread, except where stated. */
 final class Consensus implements Transport, StateMachine {
     /** With batches of 32 KB, this keeps the file and a copy for a recovering peer under 16 MB plus the state. */
     static final int ENTRIES_BETWEEN_SNAPSHOTS = 256;
@@ -33,38 +35,51 @@ final class Consensus implements Transport, StateMachine {
     }
 
     private final Group group;
+    private final Generation generation;
     private final DurableLog log;
-    private final Postbox postbox;
+    private final PeerSender sender;
     private final LogListener listener;
-    private final Translation translation;
+    private final RecoveryArchive archive;
+    private final MicroRaftModels models;
     private final RaftTime time;
     private final RaftNode node;
     private final Scheduler thread;
     private final Consumer<IOException> onDiskFailure;
-    private final Courtesy courtesy = new Courtesy();
-    private final Heartbeats heartbeats = new Heartbeats();
+    private final Probes probes;
+    private final VoteCounter votes;
+    private final VoteBackoff voteBackoff;
+    private final HeartbeatFilter heartbeats = new HeartbeatFilter();
     private @Nullable Batch termOpener;
     private @Nullable Leadership leadership;
+    private @Nullable RecordWriter records;
+    private Position applied = Position.START;
 
-    Consensus(
-            Group group,
-            DurableLog log,
-            Postbox postbox,
-            LogListener listener,
-            Scheduler thread,
-            Random random,
-            Consumer<IOException> onDiskFailure) {
+    /**
+     * Where the log that this member was given ends, until it has applied that far. Holding the log is not enough. Say
+     * A and B apply a tip, and C holds it but has not applied it. C is elected, and B restarts and copies C's log. Both
+     * would now name the tip before.
+     */
+    private @Nullable Position awaited;
+
+    Consensus(MemberContext member, Generation generation, DurableLog log, Consumer<IOException> onDiskFailure) {
+        Random random = member.host().random();
         this.onDiskFailure = onDiskFailure;
-        this.group = group;
+        this.group = member.group();
+        this.generation = generation;
         this.log = log;
-        this.postbox = postbox;
-        this.listener = listener;
-        this.thread = thread;
-        this.translation = new Translation(group);
+        this.sender = member.sender();
+        this.listener = member.listener();
+        this.archive = member.host().archive();
+        this.thread = member.host().logThread();
+        this.probes = new Probes(member, generation);
+        this.votes = new VoteCounter(member.numbers());
+        this.voteBackoff = new VoteBackoff(group.self());
+        this.awaited = log.end();
+        this.models = new MicroRaftModels(group);
         this.time = new RaftTime(thread, random, log::syncNanos);
         this.node = RaftNode.newBuilder()
-                .setGroupId(Translation.GROUP_ID)
-                .setRestoredState(translation.restored(log.term(), log.vote(), log.image()))
+                .setGroupId(MicroRaftModels.GROUP_ID)
+                .setRestoredState(models.restored(log.term(), log.vote(), log.image()))
                 .setConfig(RaftTime.timeouts()
                         .setCommitCountToTakeSnapshot(ENTRIES_BETWEEN_SNAPSHOTS)
                         .setAppendEntriesRequestBatchSize(32)
@@ -87,10 +102,23 @@ final class Consensus implements Transport, StateMachine {
     /** For good. What is left of the task under way can write, send and apply nothing. */
     void stop() {
         time.stop();
-        if (leadership != null) {
-            leadership = null;
-            listener.deposed();
-        }
+        depose();
+        listener.stopped();
+    }
+
+    /** Safe for any thread. */
+    Generation generation() {
+        return generation;
+    }
+
+    /** Safe for any thread. */
+    Probes probes() {
+        return probes;
+    }
+
+    @Nullable
+    String archiveTrouble() {
+        return records == null ? null : records.trouble();
     }
 
     /** Safe for any thread. It has risen before any vote in a later term is sent. */
@@ -101,7 +129,7 @@ final class Consensus implements Transport, StateMachine {
     /** Safe for any thread. */
     @Nullable
     String leader() {
-        return Translation.name(node.getTerm().getLeaderEndpoint());
+        return MicroRaftModels.name(node.getTerm().getLeaderEndpoint());
     }
 
     /** Safe for any thread. */
@@ -116,13 +144,22 @@ final class Consensus implements Transport, StateMachine {
     }
 
     /** Queues the message as the thread's next task. */
-    void receive(String peer, PeerMessage.Raft message) {
-        node.handle(translation.fromWire(peer, message));
+    void receive(String peer, long startNumber, PeerMessage.Raft message) {
+        boolean counts = !(message instanceof PeerMessage.Vote vote) || votes.admits(peer, startNumber, vote);
+        if (counts && voteBackoff.heeds(peer, message, thread.nanos())) {
+            node.handle(models.fromWire(peer, message));
+        }
     }
 
     void propose(int term, List<Bytes> commands) {
         if (leadership != null && leadership.term() == term) {
             leadership.propose(commands);
+        }
+    }
+
+    void writeRecord(int term, long number) {
+        if (records != null && leads(term)) {
+            records.write(number);
         }
     }
 
@@ -144,11 +181,11 @@ final class Consensus implements Transport, StateMachine {
     public void send(RaftEndpoint target, RaftMessage message) {
         write(log::syncTerm);
         if (!time.isStopped()) {
-            PeerMessage.Raft outgoing = Translation.toWire(message);
+            PeerMessage.Raft outgoing = MicroRaftModels.toWire(message);
             String peer = ((Seat) target).id();
             long now = thread.nanos();
-            if (courtesy.allows(outgoing, now, log.syncNanos()) && !heartbeats.isRepeat(peer, outgoing, now)) {
-                postbox.send(peer, outgoing);
+            if (voteBackoff.allows(outgoing, now, log.syncNanos()) && !heartbeats.isRepeat(peer, outgoing, now)) {
+                sender.send(peer, generation, outgoing);
             }
         }
     }
@@ -173,9 +210,9 @@ final class Consensus implements Transport, StateMachine {
         }
         try {
             ((Batch) operation).commands().forEach(listener::apply);
+            appliedUpTo(commitIndex);
             if (operation == termOpener && leads(term())) {
-                leadership = new Leadership(term(), node, listener::failed);
-                listener.elected(term(), postbox.setbacks());
+                lead();
             }
         } catch (RuntimeException e) {
             // MicroRaft would skip the entry and carry on.
@@ -191,10 +228,43 @@ final class Consensus implements Transport, StateMachine {
 
     @Override
     public void installSnapshot(long commitIndex, List<Object> chunks) {
+        if (time.isStopped()) {
+            return;
+        }
         try {
             listener.restore((Bytes) chunks.getFirst());
+            appliedUpTo(commitIndex);
         } catch (RuntimeException e) {
             listener.failed(e);
+        }
+    }
+
+    private void appliedUpTo(long index) {
+        applied = log.at(index);
+        if (awaited != null && !awaited.isAfter(applied)) {
+            awaited = null;
+            listener.caughtUp(generation.number());
+        }
+    }
+
+    private void lead() {
+        long term = Terms.of(generation.number(), term());
+        leadership = new Leadership(term(), node, listener::failed);
+        records = new RecordWriter(archive, thread, this::committed, number -> listener.recordWritten(term, number));
+        listener.elected(term);
+    }
+
+    private Checkpoint committed() {
+        return new Checkpoint(
+                new LogPosition(generation.number(), applied.term(), applied.index()), listener.snapshot());
+    }
+
+    private void depose() {
+        if (records != null) {
+            records.stop();
+            records = null;
+            leadership = null;
+            listener.deposed();
         }
     }
 
@@ -216,9 +286,8 @@ final class Consensus implements Transport, StateMachine {
         if (report.getTerm().getLeaderEndpoint() != null) {
             time.leaderFound();
         }
-        if (leadership != null && report.getRole() != RaftRole.LEADER) {
-            leadership = null;
-            listener.deposed();
+        if (report.getRole() != RaftRole.LEADER) {
+            depose();
         }
     }
 }

@@ -6,34 +6,58 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.LogImage.Entry;
 import tipfleet.coordinator.raft.LogImage.Position;
 import tipfleet.coordinator.raft.LogImage.Snapshot;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.Frames;
 
 /**
- * A member's term, vote and log: in memory, and in its file as of the last {@link #sync}. Owned by the log's thread.
+ * All that a member stores: in memory, and in its file as of the last {@link #sync}. Owned by the log's thread.
  *
  * <p>The file is a frame that names the format, a frame with the whole state, and one frame for each later sync. A new
  * snapshot rewrites it, which is what keeps it bounded.
  */
 final class DurableLog {
-    private static final byte[] FORMAT = "tipfleet raft log, version 1".getBytes(UTF_8);
+    private static final byte[] FORMAT = "tipfleet raft log, version 2".getBytes(UTF_8);
+    private static final byte[] FORMAT_OF_0_4_0 = "tipfleet raft log, version 1".getBytes(UTF_8);
     private static final Codec<Change> CODEC = new Codec<>(Change.class);
 
-    /** Sets the term and vote, then replaces every entry above {@code keptIndex}. Only the first has the last four. */
+    /** Each generation's log begins with its seed, as a snapshot here. Its first leader has the next term. */
+    private static final Position SEED = new Position(1, 1);
+
+    /**
+     * Sets the term and vote, then replaces every entry above {@code keptIndex}.
+     *
+     * @param snapshot only in the first
+     * @param header only if it has changed
+     */
     record Change(
             int term,
             @Nullable String vote,
             long keptIndex,
             List<Entry> entries,
             @Nullable Snapshot snapshot,
-            @Nullable String seal,
-            int doubt,
-            int restart) {}
+            @Nullable Header header) {}
+
+    /**
+     * What recovery adds to Raft's state.
+     *
+     * @param generation the one that the term, the vote and the entries belong to
+     * @param seed the position that the generation's seed had
+     * @param claim the highest generation number that this member has stopped for or run in
+     * @param blank the file was missing or damaged, and the member has not run since
+     * @param replaced a later process has this member's name
+     */
+    record Header(
+            int generation, LogPosition seed, int claim, StartNumbers startNumbers, boolean blank, boolean replaced) {
+        static final Header BLANK = new Header(0, LogPosition.START, 0, StartNumbers.NONE, true, false);
+    }
 
     private final LogFile file;
     private final LongSupplier nanos;
@@ -42,18 +66,16 @@ final class DurableLog {
     private @Nullable Snapshot snapshot;
     private @Nullable String vote;
     private int term;
-    private Setbacks setbacks = Setbacks.NONE;
-    private boolean intact;
-    private boolean copied;
+    private Header header = Header.BLANK;
 
+    private Header syncedHeader = Header.BLANK;
     private long syncedIndex;
     private boolean termChanged;
     private boolean entriesChanged;
     /** True at first, since the file may end in a torn frame. */
     private boolean needsRewrite = true;
 
-    /** A log that is empty and not intact. */
-    DurableLog(LogFile file, LongSupplier nanos) {
+    private DurableLog(LogFile file, LongSupplier nanos) {
         this.file = file;
         this.nanos = nanos;
     }
@@ -61,22 +83,54 @@ final class DurableLog {
     /** Reads as much of the file as is sound, and changes nothing in it. */
     static DurableLog open(LogFile file, LongSupplier nanos) throws IOException {
         Frames.Scan scan = Frames.scan(file.read());
-        List<byte[]> payloads = scan.payloads();
-        if (!payloads.isEmpty() && !Arrays.equals(payloads.getFirst(), FORMAT)) {
+        if (!scan.payloads().isEmpty() && !Arrays.equals(scan.payloads().getFirst(), FORMAT)) {
             throw new IOException("the log is not in the format that this release reads (" + new String(FORMAT, UTF_8)
                     + "); start the release that wrote it");
         }
+        DurableLog log = replay(file, nanos, scan);
+        if (scan.damaged()) {
+            Header read = log.header;
+            log.header = new Header(
+                    read.generation(), read.seed(), read.claim(), read.startNumbers(), true, read.replaced());
+        }
+        return log;
+    }
+
+    /** Gives a member its first log, which is empty. It may have started without one, and stored numbers. */
+    static void create(LogFile file) throws IOException {
+        DurableLog log = open(file, () -> 0);
+        if (!log.isBlank() || log.isReplaced() || log.position().isAfter(LogPosition.START)) {
+            throw new IOException("it already has a log");
+        }
+        log.reset(0, LogPosition.START, 0, null, LogImage.EMPTY);
+    }
+
+    /** Rewrites a log of release 0.4.0, in one step, as the state at its last entry. Leaves any other file alone. */
+    static void upgrade(LogFile file, Function<LogImage, Bytes> replay) throws IOException {
+        Frames.Scan scan = Frames.scan(file.read());
+        if (scan.payloads().isEmpty() || !Arrays.equals(scan.payloads().getFirst(), FORMAT_OF_0_4_0)) {
+            return;
+        }
+        DurableLog old = replay(file, () -> 0, scan);
+        LogPosition end = new LogPosition(0, old.end().term(), old.end().index());
+        DurableLog log = new DurableLog(file, () -> 0);
+        log.header = new Header(
+                0, end, 0, StartNumbers.NONE, scan.damaged() || scan.payloads().size() == 1, false);
+        log.snapshot = new Snapshot(SEED, replay.apply(old.image()));
+        log.sync();
+    }
+
+    private static DurableLog replay(LogFile file, LongSupplier nanos, Frames.Scan scan) {
         DurableLog log = new DurableLog(file, nanos);
-        List<Change> changes = payloads.stream().skip(1).map(CODEC::decode).toList();
-        changes.forEach(log::replay);
-        log.intact = !changes.isEmpty() && !scan.damaged();
-        log.copied = log.intact && file.isCopy(changes.getFirst().seal());
+        scan.payloads().stream().skip(1).map(CODEC::decode).forEach(log::replay);
         return log;
     }
 
     private void replay(Change change) {
         setTerm(change.term(), change.vote());
-        setbacks = setbacks.merge(new Setbacks(change.doubt(), change.restart()));
+        if (change.header() != null) {
+            header = change.header();
+        }
         if (change.snapshot() != null) {
             snapshot = change.snapshot();
         }
@@ -84,18 +138,25 @@ final class DurableLog {
         append(change.entries());
     }
 
-    /** False if the file was missing or damaged, so that it is known to have forgotten promises. */
-    boolean isIntact() {
-        return intact;
+    /** True if the file was missing or damaged, so that it is known to have forgotten promises. */
+    boolean isBlank() {
+        return header.blank();
     }
 
-    /** True if the file is intact but is not the one that this member wrote, so that it may be a backup. */
-    boolean isCopied() {
-        return copied;
+    boolean isReplaced() {
+        return header.replaced();
     }
 
-    Setbacks setbacks() {
-        return setbacks;
+    int generation() {
+        return header.generation();
+    }
+
+    int claim() {
+        return header.claim();
+    }
+
+    StartNumbers startNumbers() {
+        return header.startNumbers();
     }
 
     int term() {
@@ -111,8 +172,30 @@ final class DurableLog {
         return new LogImage(snapshot, List.copyOf(entries));
     }
 
+    /** Where the log ends within its generation. */
     Position end() {
         return new LogImage(snapshot, entries).end();
+    }
+
+    /** The position of the snapshot or entry with this index, which must be in the log. */
+    Position at(long index) {
+        Position start = new LogImage(snapshot, entries).start();
+        return index == start.index()
+                ? start
+                : entries.get(Math.toIntExact(index - start.index() - 1)).position();
+    }
+
+    /**
+     * Where the log ends among all generations. A seed keeps its old position until a leader appends to it. If it took
+     * the new number at once, a founding that never got a quorum would outrank the tips served after it.
+     */
+    LogPosition position() {
+        Position end = end();
+        return end.isAfter(SEED) ? new LogPosition(header.generation(), end.term(), end.index()) : header.seed();
+    }
+
+    LogPosition seedPosition() {
+        return header.seed();
     }
 
     void setTerm(int newTerm, @Nullable String newVote) {
@@ -140,17 +223,34 @@ final class DurableLog {
         needsRewrite = true;
     }
 
-    /** Replaces everything, durably and in one step. */
-    void reset(int newTerm, @Nullable String newVote, Setbacks newSetbacks, LogImage image) throws IOException {
-        setbacks = newSetbacks;
-        setTerm(newTerm, newVote);
-        snapshot = image.snapshot();
-        entries.clear();
-        entries.addAll(image.entries());
-        needsRewrite = true;
-        copied = false;
-        sync();
-        intact = true;
+    void storeClaim(int number) throws IOException {
+        store(number, header.startNumbers(), header.replaced());
+    }
+
+    /** Syncs only if they have changed. */
+    void storeStartNumbers(StartNumbers numbers) throws IOException {
+        if (!numbers.equals(header.startNumbers())) {
+            store(header.claim(), numbers, header.replaced());
+        }
+    }
+
+    void markReplaced() throws IOException {
+        store(header.claim(), header.startNumbers(), true);
+    }
+
+    /** Durably makes this the log of a new generation. */
+    void seed(int generation, Checkpoint seed) throws IOException {
+        reset(
+                generation,
+                seed.position(),
+                SEED.term(),
+                null,
+                new LogImage(new Snapshot(SEED, seed.state()), List.of()));
+    }
+
+    /** Durably takes a leader's log, with this member's vote in that term spent, since it may have cast one. */
+    void copy(Rejoin.Copy copy, String self) throws IOException {
+        reset(copy.generation().number(), copy.seed(), copy.term(), self, copy.log());
     }
 
     /** Makes a changed term or vote durable. A new term and the vote in it thus cost one sync, not two. */
@@ -162,30 +262,25 @@ final class DurableLog {
 
     void sync() throws IOException {
         long start = nanos.getAsLong();
+        boolean headerChanged = !header.equals(syncedHeader);
         if (needsRewrite) {
-            file.replace(this::whole);
-        } else if (termChanged || entriesChanged) {
+            file.replace(Frames.frame(FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, header))));
+        } else if (termChanged || entriesChanged || headerChanged) {
             List<Entry> added = entries.stream()
                     .filter(entry -> entry.position().index() > syncedIndex)
                     .toList();
-            file.append(Frames.frame(CODEC.encode(new Change(term, vote, syncedIndex, added, null, null, 0, 0))));
+            Change change = new Change(term, vote, syncedIndex, added, null, headerChanged ? header : null);
+            file.append(Frames.frame(CODEC.encode(change)));
         } else {
             return;
         }
         needsRewrite = false;
         termChanged = false;
         entriesChanged = false;
+        syncedHeader = header;
         syncedIndex = end().index();
         System.arraycopy(recentSyncNanos, 0, recentSyncNanos, 1, recentSyncNanos.length - 1);
         recentSyncNanos[0] = nanos.getAsLong() - start;
-    }
-
-    /** A copy may have to store a term before its recovery has ended, and must still be known as a copy after that. */
-    private byte[] whole(String seal) {
-        return Frames.frame(
-                FORMAT,
-                CODEC.encode(new Change(
-                        term, vote, 0, entries, snapshot, copied ? "" : seal, setbacks.doubt(), setbacks.restart())));
     }
 
     /** The quickest of the last few syncs: long only if the disk is slow time after time. */
@@ -195,5 +290,22 @@ final class DurableLog {
 
     long slowestSyncNanos() {
         return Arrays.stream(recentSyncNanos).max().orElseThrow();
+    }
+
+    private void store(int claim, StartNumbers numbers, boolean replaced) throws IOException {
+        header = new Header(header.generation(), header.seed(), claim, numbers, header.blank(), replaced);
+        sync();
+    }
+
+    private void reset(int generation, LogPosition seed, int newTerm, @Nullable String newVote, LogImage image)
+            throws IOException {
+        header =
+                new Header(generation, seed, Math.max(header.claim(), generation), header.startNumbers(), false, false);
+        setTerm(newTerm, newVote);
+        snapshot = image.snapshot();
+        entries.clear();
+        entries.addAll(image.entries());
+        needsRewrite = true;
+        sync();
     }
 }

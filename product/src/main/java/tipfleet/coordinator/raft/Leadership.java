@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import tipfleet.coordinator.raft.Translation.Batch;
-import tipfleet.coordinator.raft.Translation.Seat;
+import tipfleet.coordinator.raft.MicroRaftModels.Batch;
+import tipfleet.coordinator.raft.MicroRaftModels.Seat;
 import tipfleet.protocol.ledger.Bytes;
 
 /**

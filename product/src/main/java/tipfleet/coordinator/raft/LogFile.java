@@ -1,8 +1,6 @@
 package tipfleet.coordinator.raft;
 
 import java.io.IOException;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The one file of a member. Every change is durable when its call returns. */
 public interface LogFile {
@@ -12,13 +10,6 @@ public interface LogFile {
     /** Adds to content that {@link #replace} wrote. A crash may leave any part of the addition. */
     void append(byte[] bytes) throws IOException;
 
-    /** Replaces the content, which is made from a new seal and must record it. A crash leaves the old or the new. */
-    void replace(Function<String, byte[]> content) throws IOException;
-
-    /**
-     * Whether there is a sign that this is not the very file that was written. It may then be a backup of any age.
-     *
-     * @param seal the one that the content records; release 0.1.0 recorded none
-     */
-    boolean isCopy(@Nullable String seal) throws IOException;
+    /** A crash leaves the old content or the new. */
+    void replace(byte[] content) throws IOException;
 }

@@ -25,6 +25,11 @@ public record LogImage(@Nullable Snapshot snapshot, List<Entry> entries) {
 
     public record Snapshot(Position position, Bytes state) {}
 
+    /** The commands of all the entries, in order. */
+    public List<Bytes> commands() {
+        return entries.stream().flatMap(entry -> entry.commands().stream()).toList();
+    }
+
     Position end() {
         return entries.isEmpty() ? start() : entries.getLast().position();
     }

@@ -21,12 +21,12 @@ final class LogStore implements RaftStore {
     /** The flush is put off until a message leaves or an entry is flushed: see {@link DurableLog#syncTerm}. */
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        log.setTerm(state.getTerm(), Translation.name(state.getVotedFor()));
+        log.setTerm(state.getTerm(), MicroRaftModels.name(state.getVotedFor()));
     }
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        log.append(Translation.entries(entries));
+        log.append(MicroRaftModels.entries(entries));
     }
 
     @Override
@@ -36,7 +36,7 @@ final class LogStore implements RaftStore {
 
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        log.install(Translation.snapshot(chunk));
+        log.install(MicroRaftModels.snapshot(chunk));
     }
 
     @Override

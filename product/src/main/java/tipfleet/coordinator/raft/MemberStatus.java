@@ -1,30 +1,39 @@
 package tipfleet.coordinator.raft;
 
 import org.jspecify.annotations.Nullable;
-import tipfleet.coordinator.raft.LogImage.Position;
 
 /**
  * What a member says of itself.
  *
- * @param copied it is starting from a log that is intact, but is not the file that it wrote
+ * @param generation the one that it runs in, if it does
+ * @param term Raft's term in that generation
+ * @param end where its log ends
+ * @param claim the highest generation number that it has stored
+ * @param hasLeader it leads a quorum, or hears from a leader
  * @param syncNanos the quickest of its last few disk syncs
  * @param slowestSyncNanos the slowest of them
  * @param diskTrouble why it cannot write its log, and so has stepped aside
+ * @param archiveTrouble why it, as leader, could not write its last record
  */
 public record MemberStatus(
         Role role,
+        @Nullable Generation generation,
         int term,
-        Position end,
-        boolean copied,
+        LogPosition end,
+        int claim,
+        boolean hasLeader,
         long syncNanos,
         long slowestSyncNanos,
         Reach reach,
-        @Nullable String diskTrouble) {
+        @Nullable String diskTrouble,
+        @Nullable String archiveTrouble) {
     public enum Role {
-        /** Starting with no log, or a damaged one. It vouches for nothing. */
+        /** It waits to rejoin or found, and has no log or a damaged one. */
         BLANK,
-        /** Starting with a log that may be old. It neither votes nor acknowledges yet. */
+        /** It waits to rejoin or found, with a log that may be old. */
         RECOVERING,
+        /** It is founding a generation, or has stopped for a member that is. */
+        FOUNDING,
         FOLLOWER,
         LEADER;
 

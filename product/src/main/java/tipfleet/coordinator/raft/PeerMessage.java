@@ -21,16 +21,38 @@ public sealed interface PeerMessage {
     record ProbeReply(int term, long round, boolean pulse) implements PeerMessage {}
 
     /**
-     * A starting member asks what it may have forgotten.
+     * A waiting member asks whether it can rejoin.
      *
-     * @param start a random number that names this start of the member
-     * @param minimumTerm the receiver must move up to this term before it answers
-     * @param have the best log that the sender has so far
+     * @param have the generation and term of the leader whose log it has copied already, or 0
      */
-    record Inquiry(long start, int minimumTerm, Position have) implements PeerMessage {}
+    record Inquiry(long nonce, long have) implements PeerMessage {}
 
-    /** The answer to an inquiry. It has a copy of the log if that is ahead of what the inquirer has. */
-    record Report(long start, MemberStatus status, @Nullable LogImage log) implements PeerMessage {}
+    /** A running member's answer to an inquiry. A leader adds its log. */
+    record Report(long nonce, Generation generation, int term, Rejoin.@Nullable Copy copy) implements PeerMessage {}
+
+    /**
+     * A founder asks the receiver to stop for a new generation.
+     *
+     * @param again every member has answered, and the founder wants to know that each is still stopped
+     * @param have the position of the newest state that the founder has so far
+     */
+    record Claim(Generation generation, boolean again, LogPosition have) implements PeerMessage {}
+
+    /**
+     * The answer to a claim.
+     *
+     * @param blank the sender's log was missing or damaged
+     * @param state null unless it is newer than the founder's
+     */
+    record Stopped(
+            Generation generation,
+            boolean again,
+            long nonce,
+            boolean blank,
+            @Nullable Checkpoint state) implements PeerMessage {}
+
+    /** Admits to a new generation the member that answered its claim with this nonce. */
+    record Seed(Generation generation, long nonce, Checkpoint checkpoint) implements PeerMessage {}
 
     /** One of MicroRaft's messages. {@code flow} is its flow-control sequence number. */
     sealed interface Raft extends PeerMessage {

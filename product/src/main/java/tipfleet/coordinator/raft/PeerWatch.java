@@ -38,9 +38,10 @@ final class PeerWatch {
     }
 
     /** The suitable follower with the quickest disk, among those that have entries of this term. */
-    Optional<String> heir(int term, Predicate<MemberStatus> suitable, long nowNanos) {
+    Optional<String> heir(Generation generation, int term, Predicate<MemberStatus> suitable, long nowNanos) {
         return recent(nowNanos).entrySet().stream()
                 .filter(peer -> peer.getValue().role() == Role.FOLLOWER
+                        && generation.equals(peer.getValue().generation())
                         && peer.getValue().end().term() == term
                         && suitable.test(peer.getValue()))
                 .min(Comparator.comparingLong(peer -> peer.getValue().slowestSyncNanos()))

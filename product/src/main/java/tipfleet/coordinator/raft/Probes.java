@@ -1,12 +1,13 @@
 package tipfleet.coordinator.raft;
 
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
 import tipfleet.coordinator.raft.LogImage.Position;
 import tipfleet.coordinator.raft.PeerMessage.Append;
 import tipfleet.coordinator.raft.PeerMessage.Appended;
 import tipfleet.coordinator.raft.PeerMessage.Probe;
 import tipfleet.coordinator.raft.PeerMessage.ProbeReply;
+import tipfleet.protocol.Terms;
 
 /**
  * The exchanges that must not wait for the disk: quorum rounds and pulses. Safe for any thread.
@@ -19,49 +20,51 @@ final class Probes {
     private static final long NO_FLOW = -1;
 
     private final Group group;
-    private final Postbox postbox;
+    private final Generation generation;
+    private final PeerSender sender;
     private final LogListener listener;
-    private final Consumer<Runnable> logThread;
     private final QuorumRounds rounds;
 
-    Probes(Group group, Postbox postbox, LogListener listener, Consumer<Runnable> logThread) {
-        this.group = group;
-        this.postbox = postbox;
-        this.listener = listener;
-        this.logThread = logThread;
+    Probes(MemberContext member, Generation generation) {
+        this.group = member.group();
+        this.generation = generation;
+        this.sender = member.sender();
+        this.listener = member.listener();
         this.rounds = new QuorumRounds(group);
     }
 
     void beginRound(int term, long round) {
         if (group.majority() == 1) {
-            listener.confirmed(term, round);
+            confirmed(term, round);
         } else {
             rounds.begin(term, round);
-            postbox.broadcast(new Probe(term, round, false));
+            sender.broadcast(generation, new Probe(term, round, false));
         }
     }
 
     /** Also repeats the latest round, whose probes may have been lost. */
     void pulse(int term, boolean well) {
-        postbox.broadcast(new Probe(term, rounds.latest(term), well));
+        sender.broadcast(generation, new Probe(term, rounds.latest(term), well));
     }
 
-    void probed(String peer, Probe probe, Consensus running) {
-        if (running.term() > probe.term()) {
-            return;
+    /** Returns the heartbeat that a pulse stands for. Its answer also tells a new leader where our logs surely match. */
+    Optional<PeerMessage.Raft> probed(String peer, Probe probe, int ownTerm) {
+        if (ownTerm > probe.term()) {
+            return Optional.empty();
         }
-        postbox.send(peer, new ProbeReply(probe.term(), probe.round(), probe.pulse()));
-        if (probe.pulse()) {
-            // The answer to this empty append also tells a new leader where our logs surely match.
-            logThread.accept(
-                    () -> running.receive(peer, new Append(probe.term(), Position.START, List.of(), 0, NO_FLOW)));
-        }
+        sender.send(peer, generation, new ProbeReply(probe.term(), probe.round(), probe.pulse()));
+        return probe.pulse()
+                ? Optional.of(new Append(probe.term(), Position.START, List.of(), 0, NO_FLOW))
+                : Optional.empty();
     }
 
-    void answered(String peer, ProbeReply reply, Consensus running) {
-        rounds.reply(peer, reply.term(), reply.round()).ifPresent(round -> listener.confirmed(reply.term(), round));
-        if (reply.pulse()) {
-            logThread.accept(() -> running.receive(peer, new Appended(reply.term(), 0, NO_FLOW)));
-        }
+    /** Returns the acknowledgement that the reply to a pulse stands for. */
+    Optional<PeerMessage.Raft> answered(String peer, ProbeReply reply) {
+        rounds.reply(peer, reply.term(), reply.round()).ifPresent(round -> confirmed(reply.term(), round));
+        return reply.pulse() ? Optional.of(new Appended(reply.term(), 0, NO_FLOW)) : Optional.empty();
+    }
+
+    private void confirmed(int term, long round) {
+        listener.confirmed(Terms.of(generation.number(), term), round);
     }
 }

@@ -10,19 +10,20 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.PeerMessage.Hello;
-import tipfleet.coordinator.raft.PeerMessage.Inquiry;
 import tipfleet.coordinator.raft.PeerMessage.Probe;
 import tipfleet.coordinator.raft.PeerMessage.ProbeReply;
-import tipfleet.coordinator.raft.PeerMessage.Report;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
 
 /**
  * One member of a replicated log. It takes each call, message and timer to the part and the thread that deal with it.
- * Its public methods are safe for any thread and never wait for the disk.
+ * Its public methods are safe for any thread and never wait for the disk. Their terms are those of {@link Terms}.
  */
 public final class RaftMember {
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
@@ -37,10 +38,11 @@ public final class RaftMember {
      * @param pulseThread must never block
      * @param network sends to a peer without blocking, from any thread; it may lose messages
      * @param random must differ between starts
-     * @param calendar is read only when most logs are copies or lost, to pick a term
+     * @param calendar is read once for each start number, and may be wrong
      */
     public record Host(
             LogFile file,
+            RecoveryArchive archive,
             Scheduler logThread,
             Scheduler pulseThread,
             BiConsumer<String, Envelope> network,
@@ -49,29 +51,31 @@ public final class RaftMember {
 
     private final Group group;
     private final Host host;
-    private final Postbox postbox;
-    private final Participation participation;
-    private final Witness witness;
-    private final Probes probes;
+    private final StartNumberTable numbers;
+    private final PeerSender sender;
+    private final MemberLifecycle lifecycle;
     private final PeerWatch peers = new PeerWatch();
-    private final Succession succession = new Succession();
+    private final TransferPolicy transferPolicy = new TransferPolicy();
     private final Semaphore inbox = new Semaphore(INBOX_LIMIT);
 
-    /** Makes the file a founding member's. Nothing else does, so an empty disk never founds a cluster. */
+    /** Gives a member of a new cluster its empty log. Nothing else does, so empty disks never found a cluster. */
     public static void format(LogFile file) throws IOException {
-        if (file.read().length > 0) {
-            throw new IOException("it already has a log");
-        }
-        DurableLog.open(file, () -> 0).reset(0, null, Setbacks.NONE, LogImage.EMPTY);
+        DurableLog.create(file);
     }
 
-    public RaftMember(Group group, Host host, LogListener listener) throws IOException {
+    /** Converts the file if release 0.4.0 wrote it. The function gives the state after that release's commands. */
+    public static void upgrade(LogFile file, Function<LogImage, Bytes> replay) throws IOException {
+        DurableLog.upgrade(file, replay);
+    }
+
+    /** @throws ReplacedException if the file's last process was replaced by another */
+    public RaftMember(Group group, Host host, LogListener listener, StateFunctions states) throws IOException {
         this.group = group;
         this.host = host;
-        this.postbox = new Postbox(group, host.network(), host.random().nextLong());
-        this.participation = new Participation(group, host, postbox, listener);
-        this.witness = new Witness(host, postbox, participation);
-        this.probes = new Probes(group, postbox, listener, this::enqueue);
+        this.numbers = new StartNumberTable(group, host.calendar(), host.random());
+        this.sender =
+                new PeerSender(group, host.network(), numbers, host.random().nextLong());
+        this.lifecycle = new MemberLifecycle(new MemberContext(group, host, listener, states, numbers, sender, peers));
     }
 
     public void start() {
@@ -80,29 +84,48 @@ public final class RaftMember {
     }
 
     /** Appends the commands, unless this member's leadership of the term has ended. */
-    public void propose(int term, List<Bytes> commands) {
-        Consensus running = participation.consensus();
-        if (running != null) {
-            host.logThread().execute(() -> running.propose(term, commands));
-        }
+    public void propose(long term, List<Bytes> commands) {
+        runningIn(term)
+                .ifPresent(running -> host.logThread().execute(() -> running.propose(Terms.raftTerm(term), commands)));
     }
 
     /** Begins a quorum round. Rounds count up from 1 or more in each term. */
-    public void confirm(int term, long round) {
-        Consensus running = participation.consensus();
-        if (running != null && running.leads(term)) {
-            probes.beginRound(term, round);
-        }
+    public void confirm(long term, long round) {
+        runningIn(term)
+                .filter(running -> running.leads(Terms.raftTerm(term)))
+                .ifPresent(running -> running.probes().beginRound(Terms.raftTerm(term), round));
+    }
+
+    /** Stores the committed state in the archive, and retries while this member leads. Numbers count up in each term. */
+    public void writeRecord(long term, long number) {
+        runningIn(term)
+                .ifPresent(
+                        running -> host.logThread().execute(() -> running.writeRecord(Terms.raftTerm(term), number)));
+    }
+
+    /** The answer to {@link LogListener#askForChains}. */
+    public void offer(ReplicaChain chain) {
+        host.logThread().execute(() -> lifecycle.offered(chain));
     }
 
     /** Asks a follower to take over. Returns false if this member does not lead, or no follower could. */
     public boolean handOver() {
-        return handOverTo(peer -> Succession.reachesEnough(peer, status())) || handOverTo(peer -> true);
+        return handOverTo(peer -> TransferPolicy.reachesEnough(peer, status())) || handOverTo(peer -> true);
     }
 
-    /** Lets a recovery that is under way go on without the seat's log, at the risk of losing what only it held. */
-    public void writeOff(String seat) {
-        host.logThread().execute(() -> participation.writeOff(seat));
+    /** For a minute, lets this member found a generation from the archive although no member has a log. */
+    public void restore() {
+        host.logThread().execute(lifecycle::restore);
+    }
+
+    public StartNumbers startNumbers() {
+        return numbers.known();
+    }
+
+    /** Takes in a peer's table that came outside an envelope, as it does to a process that nobody sends to any more. */
+    public void learn(StartNumbers heard) {
+        numbers.learn(heard);
+        enqueue(lifecycle::advance);
     }
 
     public Group group() {
@@ -111,11 +134,11 @@ public final class RaftMember {
 
     /** As of at most a fifth of a second ago, unless the disk is stuck. */
     public MemberStatus status() {
-        return participation.status();
+        return lifecycle.status();
     }
 
     public Optional<String> leader() {
-        return Optional.ofNullable(participation.consensus()).map(Consensus::leader);
+        return Optional.ofNullable(lifecycle.consensus()).map(Consensus::leader);
     }
 
     /** This member, and the peers that it has heard from lately. */
@@ -126,39 +149,44 @@ public final class RaftMember {
         return members;
     }
 
-    /** The seats that this member's recovery is waiting to hear from. */
-    public List<String> awaited() {
-        return participation.awaited();
+    /** While this member recovers: what it is waiting for, in words for the operator. */
+    public Optional<String> obstacle() {
+        return lifecycle.obstacle();
     }
 
     /** The connection from a peer has closed. If that was the leader, the election need not wait for its silence. */
     public void disconnected(String peer) {
         peers.lost(peer);
-        Consensus running = participation.consensus();
+        Consensus running = lifecycle.consensus();
         if (running != null) {
             host.logThread().execute(() -> running.suspect(peer));
         }
     }
 
     public void receive(String peer, Envelope envelope) {
-        postbox.received(peer, envelope);
-        Consensus running = participation.consensus();
-        switch (envelope.message()) {
-            case Hello hello ->
-                peers.heard(peer, hello.status(), host.pulseThread().nanos());
-            case Inquiry inquiry -> enqueue(() -> witness.asked(peer, inquiry));
-            case Report report -> enqueue(() -> participation.heard(peer, report));
-            case Probe probe when running != null -> probes.probed(peer, probe, running);
-            case ProbeReply reply when running != null -> probes.answered(peer, reply, running);
-            case PeerMessage.Raft message
-            when running != null ->
-                enqueue(() -> {
-                    if (!postbox.isVoidBallot(envelope)) {
-                        running.receive(peer, message);
-                    }
-                });
-            default -> {} // Not for a member that is still recovering.
+        numbers.learn(envelope.numbers());
+        if (!numbers.isCurrent(peer, envelope.numbers().of(peer))) {
+            return;
         }
+        sender.received(peer, envelope);
+        Consensus running = lifecycle.consensus();
+        boolean ours = running != null && running.generation().equals(envelope.generation()) && !numbers.isOutranked();
+        Optional<? extends PeerMessage> forLogThread = switch (envelope.message()) {
+            case Hello hello -> {
+                peers.heard(peer, hello.status(), host.pulseThread().nanos());
+                yield Optional.of(hello);
+            }
+            case Probe probe when running != null && ours -> running.probes().probed(peer, probe, running.term());
+            case ProbeReply reply
+            when running != null && ours -> running.probes().answered(peer, reply);
+            default -> Optional.of(envelope.message());
+        };
+        forLogThread.ifPresent(message -> enqueue(() -> lifecycle.receive(peer, envelope.carrying(message))));
+    }
+
+    private Optional<Consensus> runningIn(long term) {
+        return Optional.ofNullable(lifecycle.consensus())
+                .filter(running -> running.generation().number() == Terms.generation(term));
     }
 
     private void enqueue(Runnable task) {
@@ -171,31 +199,33 @@ public final class RaftMember {
     }
 
     private void pulse() {
-        Consensus running = participation.consensus();
+        Consensus running = lifecycle.consensus();
         if (running != null) {
             int term = running.term();
             if (running.leads(term)) {
-                probes.pulse(term, !running.isStuck(host.pulseThread().nanos(), status().syncNanos()));
+                running.probes().pulse(term, !running.isStuck(host.pulseThread().nanos(), status().syncNanos()));
             }
         }
         host.pulseThread().schedule(this::pulse, PULSE_NANOS);
     }
 
     private void tick() {
-        participation.tick();
-        postbox.broadcast(new Hello(status()));
-        handOverTo(succession.betterThan(
+        lifecycle.tick();
+        handOverTo(transferPolicy.betterThan(
                 status(), peers.recent(host.pulseThread().nanos()).values()));
         host.logThread().schedule(this::tick, PeerWatch.HELLO_NANOS);
     }
 
     private boolean handOverTo(Predicate<MemberStatus> suitable) {
-        Consensus running = participation.consensus();
+        Consensus running = lifecycle.consensus();
         if (running == null || !running.leads(running.term())) {
             return false;
         }
-        Optional<String> heir =
-                peers.heir(running.term(), suitable, host.pulseThread().nanos());
+        Optional<String> heir = peers.heir(
+                running.generation(),
+                running.term(),
+                suitable,
+                host.pulseThread().nanos());
         heir.ifPresent(peer -> host.logThread().execute(() -> {
             if (running.handOver(peer)) {
                 LOG.info("handing over to {}; this member reaches {}", peer, status().reach());

@@ -1,164 +1,199 @@
 package tipfleet.coordinator.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.io.IOException;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.MemberStatus.Role;
-import tipfleet.coordinator.raft.PeerMessage.Inquiry;
+import tipfleet.coordinator.raft.PeerMessage.Claim;
 import tipfleet.coordinator.raft.PeerMessage.Report;
+import tipfleet.coordinator.raft.PeerMessage.Seed;
+import tipfleet.coordinator.raft.PeerMessage.Stopped;
 
 /**
- * Decides when a starting member may join in, and with which log. Pure: it is given reports and the time.
+ * A member while it does not run Raft. It never resumes from its own disk, which may be old: it {@link Rejoin rejoins}
+ * a generation that runs without it, or takes part in the {@link Founding} of a new one. Owned by the log's thread.
  *
- * <p>An old disk looks like any other, so every start assumes that the member has forgotten entries that it
- * acknowledged and votes that it cast. A <em>witness</em> is a peer that answers from an intact log, even if it is
- * starting too. Witnesses that are a majority by themselves overlap every quorum that this member was ever part of. So
- * the most up-to-date of their logs has every committed entry, and the highest of their terms is at least that of any
- * leader whom this member helped.
- *
- * <p>What remains is a leader that was not heard. It may still count a forgotten acknowledgement toward an entry that no
- * witness has yet. So unless everyone, or the leader of the highest term, has answered, the witnesses are first
- * <em>fenced</em>: moved to a later term, in which they refuse that leader.
- *
- * <p>An <em>original</em> is an intact log that is no copy. If those are a majority, the others have nothing to add, and
- * are passed over: a copy may be of a history that the cluster has lost, and so look better than it is.
+ * <p>Say A and B commit a tip, and B returns with a disk from before that. In its old group, B could elect the lagging
+ * C, and A would be left on a history of its own. A new generation shuts A's group out, and has the archive's record.
  */
 final class Recovery {
-    /** How long to hold out for the last peer of five. It spares a fence, and makes up for a second old disk. */
-    static final long PATIENCE_NANOS = SECONDS.toNanos(2);
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-    private final Group group;
-    private final long start;
-    private final boolean intact;
-    private final boolean original;
-    private final Map<String, MemberStatus> reports = new HashMap<>();
-    private final Set<String> writtenOff = new HashSet<>();
-    private LogImage bestOfAll;
-    private LogImage bestOriginal;
-    private int highestTerm;
-    private int fenceTerm;
-    private OptionalLong enoughSinceNanos = OptionalLong.empty();
+    /** A founder repeats its claim on every tick, so this much silence means that it has given up. */
+    private static final long FOUNDER_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
 
-    Recovery(Group group, long start, DurableLog own) {
-        this.group = group;
-        this.start = start;
-        this.intact = own.isIntact();
-        this.original = intact && !own.isCopied();
-        this.highestTerm = own.term();
-        this.bestOfAll = own.image();
-        this.bestOriginal = original ? bestOfAll : LogImage.EMPTY;
-    }
-
-    Inquiry inquiry() {
-        return new Inquiry(start, fenceTerm, bestOriginal.end());
-    }
-
-    void heard(String peer, Report report) {
-        if (report.start() != start) {
-            return;
-        }
-        reports.put(peer, report.status());
-        highestTerm = Math.max(highestTerm, report.status().term());
-        if (report.log() != null) {
-            bestOfAll = better(bestOfAll, report.log());
-            bestOriginal = isOriginal(report.status()) ? better(bestOriginal, report.log()) : bestOriginal;
-        }
-    }
-
-    /** The operator's word that a seat's disk is lost for good, and with it whatever only that disk knew. */
-    void writeOff(String seat) {
-        writtenOff.add(seat);
-    }
-
-    /** Returns whether the member may start, from {@link #log} and with its vote in {@link #highestTerm} spent. */
-    boolean tryFinish(long nowNanos) {
-        if (group.peers().isEmpty()) {
-            return intact || (writtenOff.contains(group.self()) && hasHistory());
-        }
-        boolean anyLog = intact || hasHistory() || reports.values().stream().anyMatch(Recovery::isWitness);
-        if (!anyLog || !isMajority(Recovery::isWitness)) {
-            return false;
-        }
-        if (peersThat(status -> true) == group.peers().size()) {
-            return true;
-        }
-        boolean leaderHeard =
-                reports.values().stream().anyMatch(peer -> peer.role() == Role.LEADER && peer.term() == highestTerm);
-        if (leaderHeard && isMajority(peer -> peer.role().votes())) {
-            return true;
-        }
-        if (enoughSinceNanos.isEmpty()) {
-            enoughSinceNanos = OptionalLong.of(nowNanos);
-        }
-        if (nowNanos - enoughSinceNanos.getAsLong() < PATIENCE_NANOS) {
-            return false;
-        }
-        if (!leaderHeard && fenceTerm == 0) {
-            fenceTerm = highestTerm + 1;
-        }
-        return leaderHeard || isMajority(peer -> isWitness(peer) && peer.term() >= fenceTerm);
-    }
+    /** Gives the other members, which wait out the founder's silence, the next turn. */
+    private static final long TURN_OF_OTHERS_NANOS = SECONDS.toNanos(3);
 
     /**
-     * Whether a whole quorum may have forgotten an entry: the originals, this member's among them,
-     * are too few to overlap every quorum. Raft cannot mend that, so it tells its leaders.
+     * How the wait ends. The log has been written.
+     *
+     * @param invitations for a founder, the seed for each peer that stopped for it
      */
-    boolean mayLackCommits() {
-        long originals = reports.values().stream().filter(Recovery::isOriginal).count();
-        return originals + (original ? 1 : 0) < group.majority();
+    record Entrance(Generation generation, Map<String, Seed> invitations) {}
+
+    private final MemberContext member;
+    private final DurableLog log;
+    private final ClaimTimer timer;
+    private final BooleanSupplier restoring;
+    private final Runnable onArchiveReply;
+    private long nonce;
+    private Rejoin rejoin;
+    private @Nullable Generation stoppedFor;
+    private long founderSilentAtNanos;
+    private @Nullable Founding founding;
+    private @Nullable Seed seed;
+    private int highestNumberHeard;
+    private @Nullable String lastFailure;
+
+    /** @param restoring whether an operator allows a founding in which no member has a log */
+    Recovery(MemberContext member, DurableLog log, BooleanSupplier restoring, Runnable onArchiveReply) {
+        this.member = member;
+        this.log = log;
+        this.onArchiveReply = onArchiveReply;
+        this.timer = new ClaimTimer(member.group(), member.nanos());
+        this.founderSilentAtNanos = member.nanos();
+        this.restoring = restoring;
+        this.nonce = member.host().random().nextLong();
+        this.rejoin = new Rejoin(member.group(), member.numbers(), nonce);
     }
 
-    /** Whether the peers that run are too few to overlap every quorum. Only then can old disks lose an entry unseen. */
-    boolean mostHaveStopped() {
-        return reports.values().stream().filter(peer -> peer.role().votes()).count() < group.majority();
+    Role role() {
+        if (founding != null || member.nanos() < founderSilentAtNanos) {
+            return Role.FOUNDING;
+        }
+        return log.isBlank() ? Role.BLANK : Role.RECOVERING;
     }
 
-    LogImage log() {
-        return mayLackCommits() ? bestOfAll : bestOriginal;
+    /** What keeps this member from running, in words for the operator. */
+    String obstacle() {
+        if (founding != null) {
+            return "it is founding generation " + founding.generation().number() + ": " + founding.obstacle();
+        }
+        return timer.obstacle(heard(), maySeed())
+                .orElse(lastFailure == null ? "it is about to found a new generation" : lastFailure);
     }
 
-    int highestTerm() {
-        return highestTerm;
+    void tick() throws IOException {
+        if (founding != null) {
+            founding.ask();
+        } else if (timer.isDue(heard(), maySeed(), member.nanos())) {
+            claim();
+        }
+        member.sender().broadcast(rejoin.inquiry());
     }
 
-    /** The seats that have not vouched for a log yet. */
-    List<String> awaited() {
-        return (group.peers().isEmpty() ? group.seats() : group.peers())
-                .stream().filter(seat -> !counts(seat, Recovery::isWitness)).toList();
+    void offered(ReplicaChain chain) {
+        if (founding != null) {
+            founding.offered(chain);
+        }
     }
 
-    private boolean hasHistory() {
-        return bestOfAll.end().index() > 0;
+    void receive(String peer, long startNumber, PeerMessage message) throws IOException {
+        switch (message) {
+            case Report report -> rejoin.heard(peer, startNumber, report);
+            case Claim claim -> claimed(peer, claim);
+            case Stopped stopped when founding != null -> founding.heard(peer, startNumber, stopped);
+            case Seed offered
+            when offered.nonce() == nonce && offered.generation().equals(stoppedFor) -> seed = offered;
+            default -> {}
+        }
     }
 
-    private boolean isMajority(Predicate<MemberStatus> condition) {
-        return peersThat(condition) >= group.majority();
+    /** Moves on as far as what has been heard allows. */
+    Optional<Entrance> advance() throws IOException {
+        Optional<Rejoin.Copy> copy = rejoin.result();
+        if (copy.isPresent()) {
+            log.copy(copy.get(), member.group().self());
+            LOG.info("rejoined with the leader's log, which ends at {}", log.position());
+            return Optional.of(new Entrance(copy.get().generation(), Map.of()));
+        } else if (seed != null) {
+            log.seed(seed.generation().number(), seed.checkpoint());
+            LOG.info("joined the new generation {}", seed.generation().number());
+            return Optional.of(new Entrance(seed.generation(), Map.of()));
+        }
+        return founding == null ? Optional.empty() : advance(founding);
     }
 
-    private long peersThat(Predicate<MemberStatus> condition) {
-        return group.peers().stream().filter(peer -> counts(peer, condition)).count();
+    private Optional<Entrance> advance(Founding attempt) throws IOException {
+        Generation generation = attempt.generation();
+        switch (attempt.advance(restoring.getAsBoolean())) {
+            case Founding.Pending _ -> {}
+            case Founding.Outbid(int number) -> {
+                highestNumberHeard = Math.max(highestNumberHeard, number);
+                claim();
+            }
+            case Founding.Abandoned(String reason) -> {
+                lastFailure = "it could not found generation " + generation.number() + ": " + reason;
+                LOG.warn("{}", lastFailure);
+                founding = null;
+                timer.holdOffUntil(member.nanos() + TURN_OF_OTHERS_NANOS);
+            }
+            case Founding.Seeded seeded -> {
+                log.seed(generation.number(), seeded.seed());
+                LOG.info("founded generation {} from {}, at {}", generation.number(), seeded.source(), log.position());
+                return Optional.of(new Entrance(generation, seeded.invitations()));
+            }
+        }
+        return Optional.empty();
     }
 
-    private boolean counts(String seat, Predicate<MemberStatus> condition) {
-        MemberStatus status = reports.get(seat);
-        return writtenOff.contains(seat) || (status != null && condition.test(status));
+    private void claim() throws IOException {
+        int highest =
+                heard().values().stream().mapToInt(MemberStatus::claim).max().orElse(0);
+        int number = Math.max(Math.max(highest, highestNumberHeard), log.claim()) + 1;
+        Generation generation = new Generation(number, member.host().random().nextLong());
+        stopFor(generation);
+        LOG.info("claiming generation {}", number);
+        founding = new Founding(
+                member, new Stopped(generation, false, nonce, log.isBlank(), null), state(), onArchiveReply);
+        founding.ask();
     }
 
-    private static LogImage better(LogImage held, LogImage offered) {
-        return offered.end().isAfter(held.end()) ? offered : held;
+    private void claimed(String founder, Claim claim) throws IOException {
+        Generation generation = claim.generation();
+        if (generation.number() > log.claim()) {
+            stopFor(generation);
+        }
+        if (generation.equals(stoppedFor)) {
+            founderSilentAtNanos = member.nanos() + FOUNDER_SILENCE_NANOS;
+            timer.holdOffUntil(founderSilentAtNanos);
+            Checkpoint state = log.position().isAfter(claim.have()) ? state() : null;
+            member.sender().send(founder, new Stopped(generation, claim.again(), nonce, log.isBlank(), state));
+        } else if (founding != null
+                && founding.generation().number() == generation.number()
+                && member.group().self().compareTo(founder) < 0) {
+            // Each founder has stored the number, so neither can answer the other.
+            claim();
+        }
     }
 
-    private static boolean isOriginal(MemberStatus peer) {
-        return isWitness(peer) && !peer.copied();
+    /** Unless claims were stored, a half-founded generation 3 could outrank a later generation 2 that served a tip. */
+    private void stopFor(Generation generation) throws IOException {
+        log.storeClaim(generation.number());
+        stoppedFor = generation;
+        founding = null;
+        seed = null;
+        nonce = member.host().random().nextLong();
+        rejoin = new Rejoin(member.group(), member.numbers(), nonce);
     }
 
-    private static boolean isWitness(MemberStatus peer) {
-        return peer.role() != Role.BLANK;
+    private Checkpoint state() {
+        return new Checkpoint(log.position(), member.states().replay(log.image()));
+    }
+
+    private boolean maySeed() {
+        return !log.isBlank() || restoring.getAsBoolean();
+    }
+
+    private Map<String, MemberStatus> heard() {
+        return member.peers().recent(member.nanos());
     }
 }

@@ -75,7 +75,8 @@ final class PublishRoute implements ApiServer.Handler {
     }
 
     private Receipt awaitTip(Receipt accepted) throws InterruptedException {
-        Receipt.Status fate = registrar.await(FeedClient.TIP_WAIT, chain -> ChainViews.fate(accepted.hash(), chain));
+        Receipt.Status fate =
+                registrar.awaitServed(FeedClient.TIP_WAIT, chain -> ChainViews.fate(accepted.hash(), chain));
         if (fate == null) {
             throw new ApiException(
                     503,
@@ -83,7 +84,7 @@ final class PublishRoute implements ApiServer.Handler {
                     "the block is registered, but the tip has not reached it in %d s; post it again to wait longer"
                             .formatted(FeedClient.TIP_WAIT.toSeconds()));
         }
-        registrar.awaitHandover();
+
         return new Receipt(accepted.height(), accepted.hash(), fate);
     }
 }

@@ -12,7 +12,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
@@ -60,7 +59,7 @@ final class Registrar {
     /** The chain, while it comes from the node that is believed to lead. */
     private volatile @Nullable Chain current;
 
-    private volatile long tipStartsNanos = System.nanoTime();
+    private long servedEpoch;
     private volatile List<Peer> replicas = List.of();
 
     Registrar(Peer self, MemoryFile memory) {
@@ -82,9 +81,14 @@ final class Registrar {
         return orAway(await(PATIENCE, Function.identity()));
     }
 
-    /** A tip is committed ahead of its handover, and until then replicas still answer from the one before. */
-    void awaitHandover() throws InterruptedException {
-        TimeUnit.NANOSECONDS.sleep(tipStartsNanos - System.nanoTime());
+    /** Like {@link #await}, but the chain's tip is only chosen, so this goes on to wait until that one is served. */
+    <T> @Nullable T awaitServed(Duration timeout, Function<Chain, @Nullable T> question) throws InterruptedException {
+        record Chosen<T>(T answer, long epoch) {}
+        Chosen<T> chosen = await(timeout, seen -> {
+            T answer = question.apply(seen);
+            return answer == null ? null : new Chosen<>(answer, seen.epoch());
+        });
+        return chosen == null ? null : await(PATIENCE, _ -> servedEpoch >= chosen.epoch() ? chosen.answer() : null);
     }
 
     /** Returns the committed verdict. If this throws, the block may or may not be registered. */
@@ -172,10 +176,7 @@ final class Registrar {
         }
         chainTerm = Math.max(chainTerm, changed.term());
         Chain updated = update.applyTo(chain);
-        long startsNanos = System.nanoTime() + Timing.atMost(changed.tipStartsInNanos());
-        if (startsNanos - tipStartsNanos > 0) {
-            tipStartsNanos = startsNanos;
-        }
+        servedEpoch = changed.servedEpoch();
         chain = updated;
         memory.saw(updated);
         current = updated.version() >= update.toVersion() ? updated : null;
@@ -206,8 +207,8 @@ final class Registrar {
         current = null;
         challenge = null;
         if (link != null) {
-            MemoryFile.Memory seen = memory.get();
-            link.send(new FromFeed.Subscribe(self, seen.replicas(), seen.version(), memory.isCopy(seen)));
+
+            link.send(new FromFeed.Subscribe(self));
             pending.forEach(registration -> link.send(registration.post));
         }
     }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Hash;
 
 /**
@@ -68,10 +69,6 @@ public record Chain(
         }
     }
 
-    /** Tells apart two chains of one version, of which one comes from a history that the coordinator has lost. */
-    public record Mark(
-            long version, @Nullable Hash head, @Nullable Hash tip) {}
-
     public Chain {
         blocks = List.copyOf(blocks);
         staged = List.copyOf(staged);
@@ -98,16 +95,12 @@ public record Chain(
         return blocks.isEmpty() ? 0 : blocks.getLast().order();
     }
 
-    public Mark mark() {
-        return new Mark(
-                version,
-                blocks.isEmpty() ? null : blocks.getLast().hash(),
-                tip == null ? null : tip.block().hash());
-    }
-
-    /** This chain in the place of another. It counts as a fork, since orders that meant the other's blocks are void. */
-    public Chain replacing(Chain other) {
-        long next = Math.max(version, other.version) + 1;
+    /**
+     * This chain as a generation begins with it. An earlier generation may have gone further with it than anyone now
+     * knows, so the version jumps past all of that generation's, and the jump counts as a fork. No order is used twice.
+     */
+    public Chain inGeneration(int generation) {
+        long next = Math.max(version + 1, Terms.of(generation, 0));
         return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled, replicas);
     }
 

@@ -4,25 +4,26 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.chain.Registered;
 
 /** Who holds what, in a form whose questions cost the same at any size of fleet. Answers are orders, or 0. */
 final class Census {
     private final Policy policy;
     private final Replay log;
+    private final Feeds feeds;
     private final Map<Member, Count> counted = new HashMap<>();
     private final Tally serving = new Tally();
     /** The serving and the benched. Counting the benched keeps the fleet from being halved again and again. */
     private final Tally fleet = new Tally();
 
     private final Tally live = new Tally();
-    /** The live and undrained, by the newest block in their stored chains. So a fleet that grows holds nothing back. */
-    private final Tally informed = new Tally();
 
     private int complete;
 
-    private record Count(ReplicaState state, boolean drained, long progress, long informedOf, boolean complete) {}
+    private record Count(ReplicaState state, boolean drained, long progress, boolean complete) {}
 
-    Census(Policy policy, Replay log) {
+    Census(Policy policy, Replay log, Feeds feeds) {
+        this.feeds = feeds;
         this.policy = policy;
         this.log = log;
     }
@@ -34,10 +35,7 @@ final class Census {
             return;
         }
         boolean isComplete = member.holdings != null && member.holdings.complete();
-        long progress = member.progress(lastFork);
-        // A block is reported as held only once the stored chain has it.
-        Count count =
-                new Count(member.state, member.drained, progress, Math.max(progress, member.storedHead), isComplete);
+        Count count = new Count(member.state, member.drained, member.progress(lastFork), isComplete);
         Count old = counted.put(member, count);
         if (!count.equals(old)) {
             add(old, -1);
@@ -49,19 +47,25 @@ final class Census {
         return live.heldBy(1);
     }
 
-    /** The newest block with enough durable copies, wherever they are. */
-    long copied() {
-        return live.heldBy(policy.minCopies());
-    }
-
-    /** The newest such block that a quorum could tell a later leader of. */
+    /**
+     * The newest block that a replica holds and that has two durable copies, as has each ancestor that is not yet served.
+     * Copies at feeds and in the archive count, so one surviving replica can carry the tip on.
+     */
     long durable() {
-        return quorum() == 0 ? copied() : Math.min(copied(), informed.heldBy(quorum()));
-    }
-
-    /** Whether too few are live for a quorum. */
-    boolean mostAreGone() {
-        return informed.size() < quorum();
+        long durable = live.heldBy(2);
+        long heldByOne = live.heldBy(1);
+        if (heldByOne <= Math.max(durable, log.tipOrder())) {
+            return heldByOne;
+        }
+        for (Registered entry : log.headBranch()) {
+            // A skipped block has its parent's order.
+            boolean atTwoReplicas = entry.skipped() ? entry.order() < durable : entry.order() <= durable;
+            if (entry.order() > heldByOne || !(atTwoReplicas || entry.served() || feeds.copiesOf(entry.hash()) > 0)) {
+                break;
+            }
+            durable = Math.max(durable, entry.order());
+        }
+        return durable;
     }
 
     /**
@@ -100,10 +104,6 @@ final class Census {
         return complete > 0;
     }
 
-    private int quorum() {
-        return policy.quorumOf(log.state().electorate().size());
-    }
-
     private int few() {
         return Math.max(1, (int) (policy.shortShare() * fleet.size()));
     }
@@ -113,9 +113,7 @@ final class Census {
             return;
         }
         live.add(count.progress(), change);
-        if (!count.drained()) {
-            informed.add(count.informedOf(), change);
-        }
+
         complete += count.complete() ? change : 0;
         if (count.state() != ReplicaState.CATCHING_UP && !count.drained()) {
             fleet.add(count.progress(), change);

@@ -14,6 +14,8 @@ import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.roster.RosterUpdate;
 
 /**
  * The decisions of one coordinator node. It follows the committed log always, and runs a {@link Leader} while Raft
@@ -27,62 +29,60 @@ public final class Coordinator {
     private final Effects effects;
     private final Replay log = new Replay();
     private final ReplicaLinks replicaLinks = new ReplicaLinks();
+    private final RosterSubscribers gateways = new RosterSubscribers(log);
+    private final ServedTip served;
     private final Feeds feeds;
-    private @Nullable Election election;
+    private @Nullable Long electedIn;
     private @Nullable Leader leader;
-    private boolean feedTurnedAway;
-
-    private record Election(long term, long restart, long at) {}
 
     public Coordinator(Policy policy, Effects effects) {
         this.policy = policy;
         this.effects = effects;
+        this.served = new ServedTip(log, effects);
         this.feeds = new Feeds(effects);
     }
 
     /** Takes each committed command, in the log's order. */
     public void committed(Command command, long now) {
         Outcome outcome = log.apply(command, now);
-        if (election == null) {
+        served.advance();
+        gateways.advance();
+        if (electedIn == null) {
             return;
         }
-        long term = election.term();
+        long term = electedIn;
         if (log.state().term() > term) {
             deposed();
         } else if (leader != null) {
             leader.committed(command, outcome, now);
-            feeds.committed(term, command, outcome, log.chain(), leader.tipStartsIn(now));
-            recallFeeds(leader);
+            feeds.committed(term, command, outcome, log.chain(), served.epoch());
         } else if (log.state().term() == term) {
-            leader = new Leader(term, election.restart(), election.at(), policy, log, effects);
+            leader = new Leader(term, policy, log, served, feeds, effects, now);
             replicaLinks.announceToAll(leader.announcement(now));
             feeds.announce(term);
         }
     }
 
-    /** Replaces the state by a snapshot of the log, which only a follower is ever given. */
+    /** Replaces the state by a snapshot of the log, or by the seed of a new generation, which may be older. */
     public void restore(ReplicatedState.Snapshot snapshot, long now) {
         deposed();
         log.restore(snapshot, now);
+        served.advance();
+        gateways.advance();
     }
 
-    /**
-     * This node has won an election. It starts to act when its first entry has been applied.
-     *
-     * @param doubt the log may have lost commits from before this term; or 0
-     * @param restart the last term that began with most coordinator nodes restarting; or 0
-     */
-    public void elected(long term, long doubt, long restart, long now) {
+    /** This node has won an election. It starts to act when its first entry has been applied. */
+    public void elected(long term) {
         deposed();
-        election = new Election(term, restart, now);
-        effects.propose(term, new Command.BeginTerm(term, doubt));
+        electedIn = term;
+        effects.propose(term, new Command.BeginTerm(term));
     }
 
     /** This node no longer leads, or cannot tell what became of a proposal or a round. */
     public void deposed() {
-        election = null;
+        electedIn = null;
         leader = null;
-        feedTurnedAway = false;
+
         feeds.unsubscribeAll();
     }
 
@@ -92,6 +92,34 @@ public final class Coordinator {
         }
     }
 
+    /** The archive has stored the record of this number, and so has what every lower one asked for. */
+    public void recordWritten(long term, long number, long now) {
+        if (leader != null && leader.term() == term) {
+            leader.recordWritten(number, now);
+        }
+    }
+
+    /** The outcome of {@link Effects#pollTip}: null if the nodes did not agree in time. */
+    public void polled(@Nullable TipId tip, long now) {
+        if (served.polled(tip) && leader != null) {
+            feeds.served(leader.term(), log.chain(), served.epoch());
+            leader.tellReplicas(now);
+        }
+    }
+
+    /** For the founder of a generation: asks every linked replica for its chain, if that is newer than this one. */
+    public void askForChains(long term, long version) {
+        replicaLinks.sendToAll(new ToReplica.ChainWanted(term, version));
+    }
+
+    public void gatewayLinkOpened(Outbox<RosterUpdate> link) {
+        gateways.opened(link);
+    }
+
+    public void gatewayLinkClosed(Outbox<RosterUpdate> link) {
+        gateways.closed(link);
+    }
+
     public void replicaLinkOpened(Outbox<ToReplica> link, long now) {
         replicaLinks.opened(link);
         if (leader != null) {
@@ -99,18 +127,20 @@ public final class Coordinator {
         }
     }
 
-    /** A closed link proves nothing about the replica, whose lease runs on. */
+    /** A closed link proves nothing about the replica, which may dial again at once. */
     public void replicaLinkClosed(Outbox<ToReplica> link) {
         replicaLinks.closed(link);
     }
 
     public void fromReplica(Outbox<ToReplica> link, ToCoordinator message, long now) {
-        if (leader != null) {
-            replicaLinks.heardOn(link);
-            switch (message) {
-                case ToCoordinator.Renewal renewal -> leader.renewed(link, renewal, now);
+        switch (message) {
+            case ToCoordinator.ChainOffer offer -> effects.chainOffered(offer.copy());
+            case ToCoordinator.Renewal renewal -> {
+                if (leader != null) {
+                    replicaLinks.heardOn(link);
+                    leader.renewed(link, renewal, now);
+                }
             }
-            recallFeeds(leader);
         }
     }
 
@@ -125,26 +155,21 @@ public final class Coordinator {
         feeds.closed(link);
     }
 
-    public void fromFeed(Outbox<ToFeed> link, FromFeed message) {
+    public void fromFeed(Outbox<ToFeed> link, FromFeed message, long now) {
         if (leader == null) {
             return;
         }
-        if (message instanceof FromFeed.Subscribe subscribe) {
-            leader.feedHeard(subscribe);
-        }
-        if (!leader.admitsFeed()) {
-            feedTurnedAway = true;
-            return;
-        }
+
         switch (message) {
             case FromFeed.Subscribe subscribe ->
-                feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), Timing.MAX_HANDOVER_LEAD);
+                feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), served.epoch());
             case FromFeed.Register register ->
                 effects.propose(
                         leader.term(),
                         new Command.RegisterBlock(
                                 register.block(), register.placement(), policy.maxAhead(), Long.MAX_VALUE));
         }
+        leader.advance(now);
     }
 
     public void tick(long now) {
@@ -174,17 +199,8 @@ public final class Coordinator {
         }
     }
 
-    /** Shows a tip only once no replica can answer from the one before. Takes time in proportion to the fleet. */
+    /** Takes time in proportion to the fleet. */
     public FleetStatus status(long now) {
-        boolean started = leader == null ? now >= log.tipStartsBy() : leader.tipStartsIn(now) == 0;
-        return StatusReport.of(log.state(), started ? log.chain() : log.chainBeforeTip(), leader, now);
-    }
-
-    /** A feed answers each announcement by subscribing and asking again. */
-    private void recallFeeds(Leader leader) {
-        if (feedTurnedAway && leader.admitsFeed()) {
-            feedTurnedAway = false;
-            feeds.announce(leader.term());
-        }
+        return StatusReport.of(log.state(), served.lastKnown(), leader, now);
     }
 }

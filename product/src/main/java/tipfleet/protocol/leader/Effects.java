@@ -1,5 +1,6 @@
 package tipfleet.protocol.leader;
 
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.log.Command;
 
 /** What a {@link Coordinator} asks of its host. No method may block, or call the coordinator before returning. */
@@ -12,6 +13,18 @@ public interface Effects {
      * {@link Coordinator#roundConfirmed}, or ends the leadership. One round is open at a time.
      */
     void startRound(long term, long round);
+
+    /**
+     * Stores the committed state in the archive, or a later one, and keeps trying. The host answers with
+     * {@link Coordinator#recordWritten}. Numbers count up from 1 in each term.
+     */
+    void writeRecord(long term, long number);
+
+    /** Polls the nodes as a front would. The host answers with {@link Coordinator#polled}. */
+    void pollTip();
+
+    /** A replica has answered {@link Coordinator#askForChains}. */
+    void chainOffered(StampedChain copy);
 
     /** {@link Coordinator#livePeers} has changed. The host may gather several of these before it plans sources. */
     void peersChanged();

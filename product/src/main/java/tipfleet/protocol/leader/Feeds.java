@@ -12,6 +12,7 @@ import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.message.ToFeed;
@@ -43,12 +44,12 @@ final class Feeds {
         links.forEach(link -> link.send(new ToFeed.Leading(term)));
     }
 
-    void subscribe(long term, Outbox<ToFeed> link, Peer feed, Chain chain, long tipStartsIn) {
+    void subscribe(long term, Outbox<ToFeed> link, Peer feed, Chain chain, long servedEpoch) {
         // The link of a feed whose machine lost power can look open for a long time.
         subscribers.values().removeIf(old -> old.id().equals(feed.id()));
         subscribers.put(link, feed);
         assigned.remove(link);
-        link.send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), tipStartsIn));
+        link.send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), servedEpoch));
         effects.peersChanged();
     }
 
@@ -57,18 +58,25 @@ final class Feeds {
         assigned.clear();
     }
 
-    void committed(long term, Command command, Outcome outcome, Chain chain, long tipStartsIn) {
+    void committed(long term, Command command, Outcome outcome, Chain chain, long servedEpoch) {
         if (outcome instanceof Outcome.ChainAdvanced advanced) {
             ChainUpdate update = new ChainUpdate.Events(chain.version() - 1, List.of(advanced.event()));
-            subscribers.keySet().forEach(link -> link.send(new ToFeed.ChainChanged(term, update, tipStartsIn)));
-        } else if (outcome instanceof Outcome.ChainReplaced) {
-            ToFeed copy = new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), tipStartsIn);
-            subscribers.keySet().forEach(link -> link.send(copy));
+            subscribers.keySet().forEach(link -> link.send(new ToFeed.ChainChanged(term, update, servedEpoch)));
         }
         if (command instanceof Command.RegisterBlock register) {
             Verdict verdict = outcome instanceof Outcome.NotRegistered refused ? refused.verdict() : Verdict.REGISTERED;
             links.forEach(link -> link.send(new ToFeed.Judged(term, register.block(), register.placement(), verdict)));
         }
+    }
+
+    void served(long term, Chain chain, long servedEpoch) {
+        ToFeed news = new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of()), servedEpoch);
+        subscribers.keySet().forEach(link -> link.send(news));
+    }
+
+    /** The durable copies of an unsettled block outside the replicas. */
+    int copiesOf(Hash block) {
+        return subscribers.size();
     }
 
     List<Peer> peers() {

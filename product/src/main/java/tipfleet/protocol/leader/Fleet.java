@@ -13,24 +13,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Registered;
-import tipfleet.protocol.log.RosterEntry;
+import tipfleet.protocol.roster.RosterEntry;
 
-/**
- * The leader's replicas, and the rules for their states. States decide whom the tip waits for, which is a matter of
- * progress only: safety rests on each member's {@link GrantedLease}, which is honoured in every state.
- */
+/** The leader's live replicas, and the rules for their states. States decide whom the tip waits for. */
 final class Fleet {
     /** Looking for silent replicas visits them all, so it is not done more often than this. */
     private static final long SWEEP_SPACING = 20 * Timing.MILLISECOND;
 
     private final Replay log;
     private final RosterLog rosterLog;
-    private final RollCall rollCall;
+
     private final Standstill standstill;
     private final Effects effects;
     private final Census census;
@@ -40,31 +36,20 @@ final class Fleet {
 
     private long nextSweepAt;
     private long benchings;
-    private long faultSeenAt;
 
-    Fleet(
-            long electedAt,
-            Policy policy,
-            Replay log,
-            RosterLog rosterLog,
-            RollCall rollCall,
-            Standstill standstill,
-            Effects effects) {
+    Fleet(long electedAt, Census census, Replay log, RosterLog rosterLog, Standstill standstill, Effects effects) {
         this.standstill = standstill;
         this.log = log;
         this.rosterLog = rosterLog;
-        this.rollCall = rollCall;
+
         this.effects = effects;
-        this.census = new Census(policy, log);
+        this.census = census;
         this.paceKnownAt = electedAt + Timing.RENEWAL_INTERVAL;
         this.nextSweepAt = electedAt;
-        this.faultSeenAt = electedAt;
-        // An earlier leader granted only what a quorum round before this election covered.
-        long inheritedEnd = electedAt + Timing.atMost(Timing.LEASE);
-        for (RosterEntry entry : log.state().roster()) {
-            boolean leased = entry.state() == SERVING && entry.readMode() == ReadMode.LEASE;
-            long leaseEnd = leased ? inheritedEnd : log.lingeringLeaseEnd(entry.id());
-            add(new Member(entry, leaseEnd, electedAt));
+        for (RosterEntry entry : log.state().roster().entries()) {
+            if (entry.state() != GONE) {
+                add(new Member(entry, electedAt));
+            }
         }
     }
 
@@ -80,12 +65,7 @@ final class Fleet {
         return benchings;
     }
 
-    /** When a replica was last found to be gone; or the election, which hides what the last leader had found. */
-    long faultSeenAt() {
-        return faultSeenAt;
-    }
-
-    /** The incarnation that has this id. It keeps the id until it is logged as gone and its lease has ended. */
+    /** The incarnation that has this id. It keeps the id until it is gone. */
     @Nullable
     Member find(String id) {
         return members.get(id);
@@ -139,7 +119,7 @@ final class Fleet {
         }
     }
 
-    /** Removes the silent, and frees the ids of those who are gone for certain. */
+    /** Removes the silent and those that have left, which frees their ids. */
     void advance(long now) {
         if (now < nextSweepAt) {
             return;
@@ -151,10 +131,8 @@ final class Fleet {
             }
             if (member.state != GONE) {
                 next = Math.min(next, member.silentAt());
-            } else if (member.proposedState == GONE && member.committedState == GONE && now >= member.lease.end()) {
-                members.remove(member.id);
             } else {
-                next = Math.min(next, member.lease.end());
+                members.remove(member.id);
             }
         }
         nextSweepAt = Math.max(next, now + SWEEP_SPACING);
@@ -181,8 +159,8 @@ final class Fleet {
         List<Peer> replicas = new ArrayList<>();
         Set<String> serving = new LinkedHashSet<>();
         for (Member member : members.values()) {
-            if (member.peer != null && member.state != GONE) {
-                replicas.add(member.peer);
+            if (member.link != null && member.state != GONE) {
+                replicas.add(member.addresses.asPeer(member.id));
                 if (member.state == SERVING) {
                     serving.add(member.id);
                 }
@@ -196,8 +174,7 @@ final class Fleet {
             return GONE;
         } else if (member.drained) {
             return BENCHED;
-        } else if (log.tipOrder() < rollCall.oldestServable()) {
-            return CATCHING_UP;
+
         } else if (member.state == SERVING) {
             return member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
         } else if (member.state == BENCHED && member.holdings != null) {
@@ -219,14 +196,14 @@ final class Fleet {
 
     private void move(Member member, ReplicaState state, long now) {
         if (member.state != state) {
-            faultSeenAt = state == GONE ? now : faultSeenAt;
+
             boolean served = member.state == SERVING;
             member.state = state;
             if (served) {
                 standstill.stoppedServing(member);
             }
             census.recount(member, log.chain().lastFork());
-            rosterLog.changed(member);
+            rosterLog.changed(member, now);
             effects.peersChanged();
         }
     }

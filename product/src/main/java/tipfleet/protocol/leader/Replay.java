@@ -1,70 +1,47 @@
 package tipfleet.protocol.leader;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.ChainUpdate;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
 
-/**
- * The replicated state, and what this node learned about time by watching it change.
- *
- * <p>A command is applied after it was proposed. So a span that it counts from its proposal has certainly ended that
- * long after its application here, on this node's own clock. That lets a new leader wait only for what is left.
- */
+/** The replicated state, and what this node learned by watching it change. */
 final class Replay {
     /** A copy of the chain that is further behind than this many events is replaced whole. */
     private static final int RECENT_EVENTS = 32;
 
-    private record Step(Chain.Mark from, ChainEvent event) {}
-
-    private final Map<String, Long> lingeringLeases = new HashMap<>();
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
-    private List<Step> recentSteps = List.of();
-    private Chain chainBeforeTip = Chain.EMPTY;
+    private List<ChainEvent> recentEvents = List.of();
+    private List<Registered> headBranch = List.of();
+    private List<Registered> successors = List.of();
     private long tipOrder;
-    private long tipStartsBy = Timing.LONG_AGO;
-    private long unknownLeasesEnd = Timing.LONG_AGO;
     private long behindSince = Timing.LONG_AGO;
 
     Outcome apply(Command command, long now) {
         Chain before = chain();
         Outcome outcome = state.apply(command);
         if (outcome instanceof Outcome.ChainAdvanced(ChainEvent event)) {
-            remember(new Step(before.mark(), event));
-            if (command instanceof Command.MoveTip move) {
-                chainBeforeTip = before;
-                tipOrder = chain().tipOrder();
-                tipStartsBy = now + Timing.atMost(move.startsInNanos());
-                behindSince = now;
-            } else {
-                behindSince = before.successors().isEmpty() ? now : behindSince;
-            }
-        } else if (outcome instanceof Outcome.ChainReplaced) {
-            // No lease on the old tip was cut, so all must run out.
-            startOver(now + Timing.atMost(Timing.LEASE), now);
-        } else if (outcome instanceof Outcome.Applied && command instanceof Command.ChangeRoster batch) {
-            lingeringLeases.values().removeIf(end -> end <= now);
-            for (Command.RosterChange change : batch.changes()) {
-                lingeringLeases.put(change.entry().id(), now + Timing.atMost(change.leaseLeftNanos()));
-            }
+            List<ChainEvent> events = new ArrayList<>(recentEvents);
+            events.add(event);
+            recentEvents = List.copyOf(events.subList(Math.max(0, events.size() - RECENT_EVENTS), events.size()));
+            behindSince = event instanceof ChainEvent.TipMoved || successors.isEmpty() ? now : behindSince;
+            study();
+        } else if (chain().version() != before.version()) {
+            startOver(now);
         }
         return outcome;
     }
 
-    /** A snapshot hides when its last entries were made, so the worst is assumed. */
     void restore(ReplicatedState.Snapshot snapshot, long now) {
         state = new ReplicatedState(snapshot);
-        lingeringLeases.clear();
-        startOver(now + Timing.atMost(Timing.MAX_HANDOVER_LEAD), now);
-        unknownLeasesEnd = now + Timing.atMost(Timing.LEASE);
+        startOver(now);
     }
 
     ReplicatedState state() {
@@ -75,28 +52,16 @@ final class Replay {
         return state.chain();
     }
 
-    /** The chain as it was just before the tip last moved. */
-    Chain chainBeforeTip() {
-        return chainBeforeTip;
-    }
-
     long tipOrder() {
         return tipOrder;
     }
 
-    /** By this time, every lease on the epoch before the tip's has ended. */
-    long tipStartsBy() {
-        return tipStartsBy;
+    List<Registered> headBranch() {
+        return headBranch;
     }
 
-    /** By this time, the lease of a replica that is not logged as serving has ended. */
-    long lingeringLeaseEnd(String replica) {
-        return lingeringLeases.getOrDefault(replica, Timing.LONG_AGO);
-    }
-
-    /** By this time, the leases of replicas whose removal is hidden in a snapshot have ended. */
-    long unknownLeasesEnd() {
-        return unknownLeasesEnd;
+    List<Registered> successors() {
+        return successors;
     }
 
     /** If the tip has successors: since when it has had some without moving. Neither a fork nor an election resets it. */
@@ -108,35 +73,23 @@ final class Replay {
     @Nullable
     ChainUpdate eventsSince(long version) {
         long missing = chain().version() - version;
-        if (missing <= 0 || missing > recentSteps.size()) {
+        if (missing <= 0 || missing > recentEvents.size()) {
             return null;
         }
-        List<Step> steps = recentSteps.subList(recentSteps.size() - (int) missing, recentSteps.size());
-        return new ChainUpdate.Events(version, steps.stream().map(Step::event).toList());
+        return new ChainUpdate.Events(
+                version, recentEvents.subList(recentEvents.size() - (int) missing, recentEvents.size()));
     }
 
-    /** Whether this log is known never to have had that chain. One that is too old to tell is replaced whole anyway. */
-    boolean contradicts(Chain.Mark mark) {
-        long missing = chain().version() - mark.version();
-        if (missing <= 0) {
-            return !mark.equals(chain().mark());
-        }
-        return missing <= recentSteps.size()
-                && !mark.equals(
-                        recentSteps.get(recentSteps.size() - (int) missing).from());
-    }
-
-    private void startOver(long startsBy, long now) {
-        recentSteps = List.of();
-        chainBeforeTip = chain();
-        tipOrder = chain().tipOrder();
-        tipStartsBy = startsBy;
+    private void startOver(long now) {
+        recentEvents = List.of();
         behindSince = now;
+        study();
     }
 
-    private void remember(Step step) {
-        List<Step> steps = new ArrayList<>(recentSteps);
-        steps.add(step);
-        recentSteps = List.copyOf(steps.subList(Math.max(0, steps.size() - RECENT_EVENTS), steps.size()));
+    /** Each renewal needs these, so they are worked out once for each change of the chain. */
+    private void study() {
+        tipOrder = chain().tipOrder();
+        headBranch = chain().headBranch();
+        successors = chain().successors();
     }
 }

@@ -16,6 +16,10 @@ final class ReplicaLinks {
     private final Map<Outbox<ToReplica>, Boolean> heard = new LinkedHashMap<>();
     private long nextReminderAt = Timing.NEVER;
 
+    void sendToAll(ToReplica message) {
+        heard.keySet().forEach(link -> link.send(message));
+    }
+
     void opened(Outbox<ToReplica> link) {
         heard.put(link, false);
     }

@@ -33,7 +33,7 @@ final class Standstill {
 
     /** How much of this standstill the leader has chosen: all but the waits that P4 allows without limit. */
     long chosenNanos(long now) {
-        return Stream.of(Wait.STRAGGLERS, Wait.REST_OF_FORK, Wait.HANDOVER)
+        return Stream.of(Wait.STRAGGLERS, Wait.RECORD)
                 .mapToLong(wait -> waitedNanos.getOrDefault(wait, 0L) + (wait == reason ? now - reasonSince : 0))
                 .sum();
     }

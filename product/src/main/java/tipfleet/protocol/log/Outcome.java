@@ -11,7 +11,5 @@ public sealed interface Outcome {
 
     record ChainAdvanced(ChainEvent event) implements Outcome {}
 
-    record ChainReplaced() implements Outcome {}
-
     record NotRegistered(Verdict verdict) implements Outcome {}
 }

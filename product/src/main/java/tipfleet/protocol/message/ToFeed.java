@@ -13,8 +13,8 @@ public sealed interface ToFeed {
     /** Sent on election, and on each new link. */
     record Leading(long term) implements ToFeed {}
 
-    /** Replicas may answer from the tip before this chain's for another {@code tipStartsInNanos} on the leader's clock. */
-    record ChainChanged(long term, ChainUpdate update, long tipStartsInNanos) implements ToFeed {}
+    /** The chain's tip is only chosen. It is served once {@code servedEpoch} reaches it, which an empty update may say. */
+    record ChainChanged(long term, ChainUpdate update, long servedEpoch) implements ToFeed {}
 
     /** The committed outcome of a registration. It follows the update that it caused. */
     record Judged(long term, BlockInfo block, Placement placement, Verdict verdict) implements ToFeed {}

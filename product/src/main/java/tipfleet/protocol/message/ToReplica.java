@@ -4,26 +4,24 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.roster.RosterUpdate;
 
-/** From the leader to a replica. A stamp is the leader's clock at or before the sending. */
+/** From a coordinator node to a replica. A stamp is the leader's clock at or before the sending. */
 public sealed interface ToReplica {
     long term();
 
-    /** "I lead, with this epoch and head; introduce yourself." Also the answer to a renewal that proves no recent hearing. */
-    record Announce(long term, long stamp, long epoch, long headOrder) implements ToReplica {}
+    /** "I lead; introduce yourself." Also the answer to a renewal that proves no recent hearing. */
+    record Announce(long term, long stamp) implements ToReplica {}
 
     /**
-     * "This epoch was the tip at a moment after your renewal was sent. It starts at {@code notBefore}, and stays the
-     * tip until {@code until}", both on the leader's clock.
-     *
-     * <p>A grant replaces every earlier one, so a cut is just a grant that ends sooner. It gives leave to answer only
-     * if the state is serving; in any other state it can only shorten a lease.
+     * "I still led after your renewal was sent, and this is where you stand." It renews the replica's lease, which is
+     * leave to answer at all. Only a poll says which tip to answer from.
      *
      * @param sequence rises within the term
      * @param renewal the newest renewal that a quorum round has covered
-     * @param exactStart whether this leader scheduled the epoch, so that the one before is the tip until then. A later
-     *     leader knows only an upper bound
-     * @param urgent whether to renew at once: the leader is waiting for a cut to be acknowledged, or for a sign of life
+     * @param servedEpoch the newest epoch that a poll has proved; 0 if none has
+     * @param urgent whether to renew at once, because the leader needs a sign of life
+     * @param forkTooDeep whether the ledger has left the chain by a fork that the fleet cannot follow
      */
     record Grant(
             long term,
@@ -31,20 +29,22 @@ public sealed interface ToReplica {
             long stamp,
             Receipt renewal,
             ReplicaState state,
-            long epoch,
-            long notBefore,
-            boolean exactStart,
-            long until,
+            long servedEpoch,
             boolean urgent,
+            boolean forkTooDeep,
             long chainVersion,
-            @Nullable ChainUpdate update)
+            @Nullable ChainUpdate update,
+            @Nullable RosterUpdate roster)
             implements ToReplica {}
 
-    /** A renewal, with its sending on the replica's clock and its arrival on the leader's. */
-    record Receipt(long number, long sentAt, long arrivedAt) {}
+    /** A renewal, with its sending on the replica's clock. */
+    record Receipt(long number, long sentAt) {}
 
-    /** Another incarnation has this replica's id, and is alive or may still hold a lease. */
+    /** Another incarnation has this replica's id, and is alive. */
     record NameInUse(long term) implements ToReplica {}
 
     record PullFrom(long term, Sources sources) implements ToReplica {}
+
+    /** From a node that is founding a generation: "Send me your chain, if it is newer than this." */
+    record ChainWanted(long term, long version) implements ToReplica {}
 }

@@ -16,7 +16,7 @@ public sealed interface Confirmation {
                 "coordinator_unreachable",
                 "this replica cannot confirm the tip with the coordinator; retry on another"),
         NAME_IN_USE("name_in_use", "another process has this replica's id, or had it until just now; retry on another"),
-        EPOCH_REGRESSED("epoch_regressed", "the coordinator's tip is older than one that this replica has served"),
+        UNKNOWN_TIP("unknown_tip", "this replica has no snapshot of the block that was named as the tip; retry"),
         LEAVING("shutting_down", "this replica is shutting down; retry on another");
 
         private final String code;

@@ -23,8 +23,8 @@ import tipfleet.protocol.message.Holdings;
  * <p>One thread must make the plans, each from a chain at least as new as the last, and carry out a plan's discards
  * before it makes the next. Then no block is reported as held while it is being deleted.
  *
- * <p>Only fetching runs ahead of the chain that the replica has stored. So a coordinator that has lost its log finds, in
- * the stored chains, every block that can have been the tip and every entry that has been applied.
+ * <p>No entry is applied before the chain that settles it is on the replica's disk. So a stored chain, which may seed a
+ * generation, is never behind its store.
  *
  * @param unapplied the settled entries to merge or archive, in order, from the first that the store lacks
  * @param applicable the first of those, which may be applied now
@@ -169,8 +169,8 @@ public record ImportPlan(
         long tipOrder = chain.tipOrder();
         List<Long> orders = new ArrayList<>();
         for (Registered entry : chain.blocks()) {
-            boolean findable = entry.served() || stock.remembered().find(entry.hash()) != null;
-            if (findable && held.contains(entry.block().parent()) && files.contains(entry.block())) {
+
+            if (held.contains(entry.block().parent()) && files.contains(entry.block())) {
                 held.add(entry.hash());
                 if (entry.order() >= tipOrder) {
                     orders.add(entry.order());

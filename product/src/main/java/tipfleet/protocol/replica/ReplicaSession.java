@@ -1,95 +1,80 @@
 package tipfleet.protocol.replica;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
-import tipfleet.protocol.chain.Peer;
-import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation.Refusal;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.Roster;
 
 /**
- * One incarnation of a replica, as the leader's counterpart: it renews, reports, acknowledges cuts, and decides when
- * the tip may be answered from.
+ * One incarnation of a replica, as the leader's counterpart: it renews its lease, reports what it holds, and keeps the
+ * tips that a proof may name.
  *
  * <p>One thread calls every method, with a {@code now} that was read after the event happened, and then arranges a
- * {@link #tick} at {@link #nextDeadlineNanos}. Requests wait on that timer during a handover, so it should be exact.
+ * {@link #tick} at {@link #nextDeadlineNanos}.
  */
 public final class ReplicaSession {
-    /** With no grant for this long, reads are refused at once. An election and a renewal interval are shorter. */
-    private static final long CUT_OFF_AFTER = Timing.LEASE;
-
     /**
-     * With no grant for this long, any term counts as new, in case coordinators with old disks have reused it or gone back.
-     * That is safe: every lease of a term that was really deposed has ended by then.
+     * With no grant for this long, any term counts as new, since the last one heard may be of a generation that never got
+     * going. That is safe: a leader that has really been deposed can grant nothing.
      */
-    private static final long FORGET_TERM_AFTER = 3 * Timing.LEASE;
+    private static final long FORGET_TERM_AFTER = 2 * Timing.LEASE;
 
-    /**
-     * When the leader is slower than this, waiting reads do not also wait for the answer to an earlier renewal. It is
-     * counted once for each that is unanswered, or a fleet whose leases have ended would bury a leader that is behind.
-     */
-    private static final long OVERLAP_AFTER = 50 * Timing.MILLISECOND;
-
-    private final Peer self;
-    private final ReadMode readMode;
+    private final String id;
+    private final ReplicaAddresses addresses;
     private final long incarnation;
     private final SessionEffects effects;
-    private final Reads reads;
+    private final RecentTips tips = new RecentTips();
+    private final WaitingReads reads = new WaitingReads();
 
     private @Nullable LeaderContact leader;
     private long leaderSeenAt = Timing.LONG_AGO;
-    private long grantedAt = Timing.LONG_AGO;
-    /** When the last renewal that a grant answered was sent. The grant itself may have waited out a long pause. */
-    private long confirmedAt = Timing.LONG_AGO;
-
+    private long leaseEnd = Timing.LONG_AGO;
     private long sent;
-    private long sentAt;
-    private long answered;
     private long nextRenewalAt = Timing.NEVER;
     private long deadline = Timing.NEVER;
 
     private Chain chain = Chain.EMPTY;
+    private StampedChain newestHeard;
+    private Roster roster = Roster.EMPTY;
     private long tipOrder;
-
-    private Chain newestHeard;
-    private long storedHead;
+    private long servedEpoch;
+    private boolean forkTooDeep;
     private ReplicaState state = ReplicaState.CATCHING_UP;
     private @Nullable Holdings holdings;
     private @Nullable String trouble;
+    private @Nullable String lostTip;
     private boolean nameInUse;
     private boolean leaving;
-
-    private @Nullable ReadPermit shownPermit;
-    private @Nullable Refusal shownRefusal = Refusal.CUT_OFF;
-    private ReplicaState shownState = state;
+    private Standing shown = Standing.AT_START;
 
     /**
-     * Starts out cut off, with no permit and no holdings.
+     * Starts out cut off, with no holdings.
      *
      * @param incarnation a random number
-     * @param newestHeard the last one given to {@link SessionEffects#remember}, or the empty chain. One with a lower
-     *     epoch is neither served nor passed on, and its leader is offered this one
+     * @param stored the last one given to {@link SessionEffects#chainChanged} that is on the disk
      */
-    public ReplicaSession(Peer self, long incarnation, ReadMode readMode, Chain newestHeard, SessionEffects effects) {
-        this.self = self;
-        this.readMode = readMode;
+    public ReplicaSession(
+            String id, ReplicaAddresses addresses, long incarnation, StampedChain stored, SessionEffects effects) {
+        this.id = id;
+        this.addresses = addresses;
         this.incarnation = incarnation;
-        this.newestHeard = newestHeard;
-        this.storedHead = newestHeard.headOrder();
+        this.newestHeard = stored;
         this.effects = effects;
-        this.reads = new Reads(readMode);
     }
 
     /** Takes a message from any coordinator node; {@code link} leads back to that node. */
@@ -98,17 +83,12 @@ public final class ReplicaSession {
             leader = new LeaderContact(message.term(), link, sent + 1);
             leaderSeenAt = now;
         }
-        if (leader != null && leader.term() == message.term()) {
-            switch (message) {
-                case ToReplica.Announce announce -> {
-                    leader.announced(announce, link, now);
-                    nameInUse = false;
-                    nextRenewalAt = now;
-                }
-                case ToReplica.Grant grant -> granted(leader, grant, now);
-                case ToReplica.NameInUse _ -> nameInUse = true;
-                case ToReplica.PullFrom pull -> effects.sourcesChanged(pull.sources());
+        if (message instanceof ToReplica.ChainWanted(long term, long version)) {
+            if (newestHeard.isNewerThan(term, version)) {
+                link.send(new ToCoordinator.ChainOffer(newestHeard));
             }
+        } else if (leader != null && leader.term() == message.term()) {
+            heed(leader, link, message, now);
         }
         tick(now);
     }
@@ -128,26 +108,38 @@ public final class ReplicaSession {
         tick(now);
     }
 
-    /** A chain that was given to {@link SessionEffects#remember} is durable. One that serves tells by its holdings. */
-    public void chainStored(Chain stored, long now) {
-        boolean news = stored.headOrder() != storedHead && state != ReplicaState.SERVING;
-        storedHead = stored.headOrder();
-        nextRenewalAt = news ? now : nextRenewalAt;
-        tick(now);
-    }
-
     /** Tells the operator, through the fleet's status, what keeps this replica from importing. */
     public void troubleChanged(@Nullable String description) {
         trouble = description;
     }
 
-    /** Decides, once and within a bounded time, for requests that arrived before {@code now} was read. */
-    public void confirm(Consumer<Confirmation> callback, long now) {
-        reads.await(callback, sent + 1, now);
-        tick(now);
+    /** Decides, once and within a bounded time, for requests whose tickets this result covers. */
+    public void confirm(PollResult result, Consumer<Confirmation> callback, long now) {
+        TipId tip = result.tip();
+        if (tip == null) {
+            // It has lost the coordinator, so until the next grant it is not ready, and keeps no request waiting.
+            leaseEnd = Math.min(leaseEnd, now);
+            tick(now);
+            callback.accept(Refusal.CUT_OFF);
+        } else if (!tip.exists()) {
+            callback.accept(Refusal.NO_TIP);
+        } else {
+            confirm(tip.epoch(), tip.hash(), callback, now);
+        }
     }
 
-    /** Stops answering for good, and returns the lease. Requests that were already admitted may finish. */
+    /** Likewise for a tip that a gateway has named. It is the gateway that proves it. */
+    public void confirm(long epoch, Hash block, Consumer<Confirmation> callback, long now) {
+        Confirmation decision = shown.decide(epoch, block, now);
+        if (decision != null) {
+            callback.accept(decision);
+        } else {
+            reads.add(epoch, block, callback, now);
+            deadline = Math.min(deadline, reads.nextDeadline());
+        }
+    }
+
+    /** Stops answering for good, and tells the leader. Requests that were already admitted may finish. */
     public void leave(long now) {
         leaving = true;
         nextRenewalAt = now;
@@ -159,129 +151,120 @@ public final class ReplicaSession {
     }
 
     public void tick(long now) {
-        Refusal refusal = refusal(now);
-        // A lease outlives a brief removal for silence, but nothing else.
-        if (refusal != null && (refusal != Refusal.CATCHING_UP || !holdsTip())) {
-            reads.endLeaseBy(now, now);
+        Tip tip = chain.tip();
+        if (holdings == null || leaving) {
+            tips.clear();
+        } else if (tip != null && holdsTip()) {
+            tips.chosen(tip);
         }
-        reads.advance(refusal, now);
-        show(reads.permit(), refusal);
-
-        // Reads that arrive while a renewal is in flight share the next one.
-        if (reads.needRenewalAfter(sent)) {
-            nextRenewalAt =
-                    Math.min(nextRenewalAt, answered == sent ? now : sentAt + (sent - answered) * OVERLAP_AFTER);
+        tips.advance(servedEpoch, now);
+        Standing standing =
+                new Standing(state, refusal(now), leaseEnd, tips.list(), chain.epoch(), servedEpoch, forkTooDeep);
+        if (!standing.equals(shown)) {
+            shown = standing;
+            effects.standingChanged(standing);
         }
+        reads.advance(standing, now);
         if (leader != null && now >= nextRenewalAt) {
             renew(leader, now);
         }
-        deadline = reads.nextDeadline(now);
+        deadline = Math.min(reads.nextDeadline(), tips.nextDeadline());
         deadline = Math.min(deadline, leader == null ? Timing.NEVER : nextRenewalAt);
-        deadline = Math.min(deadline, isCutOff(now) ? Timing.NEVER : grantedAt + CUT_OFF_AFTER);
+        deadline = Math.min(deadline, now >= leaseEnd ? Timing.NEVER : leaseEnd);
     }
 
     private boolean outranksLeader(long term, long now) {
         return leader == null || term > leader.term() || now - leaderSeenAt > FORGET_TERM_AFTER;
     }
 
-    private void granted(LeaderContact from, ToReplica.Grant grant, long now) {
-        if (!from.accept(grant, now)) {
-            return;
+    private void heed(LeaderContact from, Outbox<ToCoordinator> link, ToReplica message, long now) {
+        switch (message) {
+            case ToReplica.Announce announce -> {
+                from.announced(announce, link);
+                nameInUse = false;
+                nextRenewalAt = now;
+            }
+            case ToReplica.Grant grant when from.accept(grant) -> granted(grant, now);
+            case ToReplica.NameInUse _ -> nameInUse = true;
+            case ToReplica.PullFrom pull -> effects.sourcesChanged(pull.sources());
+            case ToReplica.Grant _, ToReplica.ChainWanted _ -> {}
         }
-        grantedAt = now;
-        confirmedAt = grant.renewal().sentAt();
+    }
+
+    private void granted(ToReplica.Grant grant, long now) {
+        // Counted from the renewal, since the grant may have waited out a long pause.
+        leaseEnd = Math.max(leaseEnd, grant.renewal().sentAt() + Timing.LEASE);
         leaderSeenAt = now;
-        answered = grant.renewal().number();
         nameInUse = false;
+        servedEpoch = grant.servedEpoch() > 0 ? grant.servedEpoch() : servedEpoch;
+        forkTooDeep = grant.forkTooDeep();
         if (leaving && grant.state() == ReplicaState.GONE && state != ReplicaState.GONE) {
             effects.left();
         }
         state = grant.state() == ReplicaState.GONE && !leaving ? ReplicaState.CATCHING_UP : grant.state();
         if (grant.update() != null) {
-            update(grant.update());
+            update(grant.term(), grant.update());
+        }
+        if (grant.roster() != null) {
+            long before = roster.version();
+            roster = roster.apply(grant.roster());
+            if (roster.version() != before) {
+                effects.rosterChanged(roster);
+            }
         }
         boolean inStep = chain.version() == grant.chainVersion();
-        if (grant.urgent() || (!inStep && answered == sent)) {
+        if (grant.urgent() || (!inStep && grant.renewal().number() == sent)) {
             nextRenewalAt = now;
-        }
-
-        Tip tip = chain.tip();
-
-        if (tip != null && tip.epoch() == grant.epoch() && refusal(now) == null) {
-            reads.granted(tip, chain, grant, from.clock(), now);
-        } else {
-            reads.endLeaseBy(from.clock().earliest(grant.until()), now);
         }
     }
 
-    private void update(ChainUpdate update) {
+    private void update(long term, ChainUpdate update) {
         Chain updated = update.applyTo(chain);
-        if (updated.equals(chain)) {
+        if (updated.version() == chain.version()) {
             return;
         }
-        if (update instanceof ChainUpdate.Copy) {
-            reads.forgetTip();
+        Tip known = newestHeard.chain().tip();
+        if (known != null && update instanceof ChainUpdate.Copy && lacks(updated, known)) {
+            lostTip = "it had heard that %s was the tip, which the coordinator has lost".formatted(known.block());
+            servedEpoch = Math.min(servedEpoch, updated.epoch());
+            effects.tipWasLost(known);
         }
         chain = updated;
         tipOrder = chain.tipOrder();
-        // A plan made from a chain that went back would discard served blocks.
-        if (!regressed()) {
-            newestHeard = chain;
-            effects.remember(chain);
-            effects.chainChanged(chain);
-        }
+        newestHeard = new StampedChain(term, chain);
+        effects.chainChanged(newestHeard);
+    }
+
+    /** A chain that has settled more blocks since than it remembers cannot tell. */
+    private boolean lacks(Chain updated, Tip known) {
+        long forgotten = updated.settledCount() - updated.recentSettled().size();
+        return forgotten <= newestHeard.chain().settledCount()
+                && !updated.served().contains(known.block());
     }
 
     private void renew(LeaderContact to, long now) {
-        sentAt = now;
         nextRenewalAt = now + Timing.RENEWAL_INTERVAL;
-        boolean distrust = regressed() && to.lastGrant() > 0;
         to.link()
                 .send(new ToCoordinator.Renewal(
-                        self.id(),
+                        id,
                         incarnation,
                         to.term(),
                         ++sent,
                         now,
                         to.heardStamp(),
-                        to.lastGrant(),
                         chain.version(),
-                        distrust ? 0 : storedHead,
-                        distrust ? null : holdings,
-                        distrust
-                                ? "it has seen epoch " + newestHeard.epoch() + ", which this coordinator lacks"
-                                : trouble,
-                        to.introduced() ? null : hello(to, now),
+                        roster.version(),
+                        holdings,
+                        lostTip == null ? trouble : lostTip,
+                        to.introduced() ? null : new ToCoordinator.Hello(addresses),
                         leaving));
-    }
-
-    private ToCoordinator.Hello hello(LeaderContact to, long now) {
-        Chain newer = to.isBehind(newestHeard) ? newestHeard : null;
-        List<Hash> held = newestHeard.newerThanTip().stream()
-                .map(Registered::hash)
-                .filter(hash -> newestHeard.branch(hash).stream()
-                        .allMatch(entry -> entry.served() || effects.hasFile(entry.block())))
-                .toList();
-        boolean inContact = now - confirmedAt < CUT_OFF_AFTER;
-        return new ToCoordinator.Hello(
-                self,
-                readMode,
-                new ToCoordinator.Memory(
-                        chain.mark(),
-                        inContact,
-                        state == ReplicaState.SERVING,
-                        newestHeard.version() == 0,
-                        newer,
-                        held));
     }
 
     private @Nullable Refusal refusal(long now) {
         if (leaving) {
             return Refusal.LEAVING;
-        } else if (isCutOff(now)) {
+        } else if (now >= leaseEnd) {
             return nameInUse ? Refusal.NAME_IN_USE : Refusal.CUT_OFF;
-        } else if (regressed()) {
-            return Refusal.EPOCH_REGRESSED;
         } else if (chain.tip() == null) {
             return Refusal.NO_TIP;
         } else if (state == ReplicaState.BENCHED) {
@@ -290,27 +273,7 @@ public final class ReplicaSession {
         return state == ReplicaState.SERVING && holdsTip() ? null : Refusal.CATCHING_UP;
     }
 
-    private boolean isCutOff(long now) {
-        return now - grantedAt >= CUT_OFF_AFTER;
-    }
-
-    private boolean regressed() {
-        return chain.epoch() < newestHeard.epoch();
-    }
-
     private boolean holdsTip() {
         return holdings != null && holdings.holdsTip(tipOrder);
-    }
-
-    private void show(@Nullable ReadPermit permit, @Nullable Refusal refusal) {
-        if (!Objects.equals(permit, shownPermit)) {
-            shownPermit = permit;
-            effects.permitChanged(permit);
-        }
-        if (refusal != shownRefusal || state != shownState) {
-            shownRefusal = refusal;
-            shownState = state;
-            effects.standingChanged(state, refusal);
-        }
     }
 }

@@ -3,62 +3,35 @@ package tipfleet.protocol.replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
-import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
 
-/** Batches of requests that wait for the leader's word, oldest first. None waits longer than {@link #MAX_WAIT}. */
+/** Reads of a tip that has been proved before this replica has heard of its choice. */
 final class WaitingReads {
-    /** Long enough to ride out an election, and short enough to leave the client time for another replica. */
-    static final long MAX_WAIT = 700 * Timing.MILLISECOND;
+    /** The news is on its way, unless the leader has just failed. Then another replica may have had it. */
+    static final long MAX_WAIT = 200 * Timing.MILLISECOND;
 
-    /** @param renewal the first renewal sent after the requests arrived; no earlier one says anything about them */
-    private record Batch(Consumer<Confirmation> callback, long renewal, long deadline) {}
+    private record Read(long epoch, Hash block, Consumer<Confirmation> callback, long deadline) {}
 
-    /** The leader has confirmed the tip for renewals up to this one, but it may not be used before {@code notBefore}. */
-    private record Promise(long renewal, Tip tip, long notBefore) {}
+    private final Deque<Read> reads = new ArrayDeque<>();
 
-    private final Deque<Batch> batches = new ArrayDeque<>();
-    private @Nullable Promise promise;
-
-    void add(Consumer<Confirmation> callback, long nextRenewal, long now) {
-        batches.add(new Batch(callback, nextRenewal, now + MAX_WAIT));
+    void add(long epoch, Hash block, Consumer<Confirmation> callback, long now) {
+        reads.add(new Read(epoch, block, callback, now + MAX_WAIT));
     }
 
-    /** Whether some batch arrived after this renewal was sent. */
-    boolean needRenewalAfter(long renewal) {
-        return !batches.isEmpty() && batches.getLast().renewal() > renewal;
-    }
-
-    void confirm(long renewal, Tip tip, long notBefore) {
-        promise = new Promise(renewal, tip, notBefore);
-    }
-
-    void decideAll(Confirmation decision) {
-        decideWhile(batch -> true, decision);
-    }
-
-    /** Releases the batches whose confirmed tip has started, and refuses those that have waited too long. */
-    void advance(long now) {
-        Promise due = promise;
-        if (due != null && now >= due.notBefore()) {
-            promise = null;
-            decideWhile(batch -> batch.renewal() <= due.renewal(), new Confirmation.Confirmed(due.tip()));
+    void advance(Standing standing, long now) {
+        for (int left = reads.size(); left > 0; left--) {
+            Read read = reads.removeFirst();
+            Confirmation decision = standing.decide(read.epoch(), read.block(), now);
+            if (decision == null && now < read.deadline()) {
+                reads.addLast(read);
+            } else {
+                read.callback().accept(decision == null ? Confirmation.Refusal.CATCHING_UP : decision);
+            }
         }
-        decideWhile(batch -> now >= batch.deadline(), Confirmation.Refusal.CUT_OFF);
     }
 
     long nextDeadline() {
-        if (batches.isEmpty()) {
-            return Timing.NEVER;
-        }
-        return Math.min(batches.getFirst().deadline(), promise == null ? Timing.NEVER : promise.notBefore());
-    }
-
-    private void decideWhile(Predicate<Batch> condition, Confirmation decision) {
-        while (!batches.isEmpty() && condition.test(batches.getFirst())) {
-            batches.removeFirst().callback().accept(decision);
-        }
+        return reads.isEmpty() ? Timing.NEVER : reads.getFirst().deadline();
     }
 }

@@ -28,12 +28,6 @@ public final class AddressBook {
                 : Objects.requireNonNull(seats.endpoints().get(seat), seat);
     }
 
-    /** True if the seat has been given to a node at some other address. */
-    public synchronized boolean movedFrom(String seat, Endpoint endpoint) {
-        Move move = moves.get(seat);
-        return move != null && !move.endpoint().equals(endpoint);
-    }
-
     public synchronized List<Move> moves() {
         return List.copyOf(moves.values());
     }

@@ -58,12 +58,12 @@ public final class AdminClient {
                 node -> api.post(node.resolve("/v1/members/replace"), replacement, Move.class, CHANGE_TIMEOUT));
     }
 
-    /** Tells every node that can be reached to recover without a seat's log, and returns how many that were. */
-    public int writeOff(String seat) throws IOException, InterruptedException {
+    /** Lets every node that can be reached found a generation from the archive, although none has a log. */
+    public void restore() throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
         for (URI node : nodes) {
             try {
-                api.post(node.resolve("/v1/members/write-off"), new WriteOff(seat), Map.class, VIEW_TIMEOUT);
+                api.post(node.resolve("/v1/restore"), Map.of(), Map.class, VIEW_TIMEOUT);
             } catch (IOException e) {
                 failures.add(e.getMessage());
             }
@@ -71,7 +71,6 @@ public final class AdminClient {
         if (failures.size() == nodes.size()) {
             throw noAnswer(failures);
         }
-        return nodes.size() - failures.size();
     }
 
     private <T> T firstAnswer(Call<T> call) throws IOException, InterruptedException {
@@ -104,7 +103,4 @@ public final class AdminClient {
 
     /** The body of {@code POST /v1/members/replace}. */
     public record Replacement(String seat, String address) {}
-
-    /** The body of {@code POST /v1/members/write-off}. */
-    public record WriteOff(String seat) {}
 }

@@ -23,13 +23,13 @@ import tipfleet.runtime.net.Service;
  * loop, with the outbox that answers it; it must not block. Pass a single event loop to hear everything on that thread.
  */
 public final class CoordinatorLinks implements AutoCloseable {
-    /** Room for the largest chain, which is about 3,000 blocks of 250 bytes. */
-    private static final int MAX_MESSAGE_BYTES = 1 << 20;
+    /** Room for the largest chain, which is about 3,000 blocks of 250 bytes, and a roster of 5,000 replicas. */
+    private static final int MAX_MESSAGE_BYTES = 4 << 20;
 
     public static final Service<ToCoordinator, ForReplica> REPLICA_SERVICE =
-            Service.of("replica/1", ToCoordinator.class, ForReplica.class, MAX_MESSAGE_BYTES);
+            Service.of("replica/2", ToCoordinator.class, ForReplica.class, MAX_MESSAGE_BYTES);
     public static final Service<FromFeed, ForFeed> FEED_SERVICE =
-            Service.of("feed/1", FromFeed.class, ForFeed.class, MAX_MESSAGE_BYTES);
+            Service.of("feed/2", FromFeed.class, ForFeed.class, MAX_MESSAGE_BYTES);
 
     private record Uplink<U>(Link<U> link) implements Outbox<U> {
         @Override

@@ -31,7 +31,7 @@ public record FleetView(
     public record TipView(long height, Hash hash, long epoch, long finalHeight, long ageMillis) {}
 
     /**
-     * One replica. Only the leader knows the last three.
+     * One replica. Only the leader knows the last two.
      *
      * @param drained an operator keeps it from serving
      * @param height that of the newest block that it holds on the head's branch

@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,15 +18,21 @@ public record VersionedFile(Path path, String format) {
 
     /** Empty if the file is missing, damaged or of another format. */
     public Optional<byte[]> read() throws IOException {
+        return read(Map.of(format, bytes -> bytes));
+    }
+
+    /** Decodes the file by whichever of these formats it names. Empty if it is missing, damaged or of none of them. */
+    public <T> Optional<T> read(Map<String, Function<byte[], T>> decoders) throws IOException {
         if (Files.notExists(path)) {
             return Optional.empty();
         }
         List<byte[]> frames = Frames.scan(Files.readAllBytes(path)).payloads();
-        if (frames.size() != 2 || !Arrays.equals(frames.getFirst(), format.getBytes(UTF_8))) {
+        Function<byte[], T> decoder = frames.size() == 2 ? decoders.get(new String(frames.getFirst(), UTF_8)) : null;
+        if (decoder == null) {
             LOG.warn("{} is damaged or of another format; it will be replaced", path);
             return Optional.empty();
         }
-        return Optional.of(frames.getLast());
+        return Optional.of(decoder.apply(frames.getLast()));
     }
 
     /** Durable once it returns. */

@@ -2,47 +2,57 @@ package tipfleet.serving.replica;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.BackgroundWriter;
 import tipfleet.runtime.os.VersionedFile;
 import tipfleet.storage.store.BlockStore;
 
 /**
- * The newest chain that this replica has heard. A coordinator whose disks have gone back gets its tips again from here.
+ * The newest chain that this replica has heard. It may seed the coordinator's next generation.
  * It is written in the background, while the newest block is being fetched. A damaged file counts as none.
  */
 final class ChainFile implements AutoCloseable {
-    private static final Codec<Chain> CODEC = new Codec<>(Chain.class);
+    private static final String FORMAT = "tipfleet chain, version 2";
+    private static final Codec<StampedChain> CODEC = new Codec<>(StampedChain.class);
+
+    /** Release 0.4.0 stored the chain alone. */
+    private static final String FORMAT_1 = "tipfleet chain, version 1";
 
     private final VersionedFile file;
     private final BlockStore store;
     private final Runnable onStored;
-    private final BackgroundWriter<Chain> writer;
-    private volatile Chain stored;
+    private final BackgroundWriter<StampedChain> writer;
+    private volatile StampedChain stored;
 
     /** @param onStored runs on the writing thread, each time that another chain is durable */
     ChainFile(Path path, BlockStore store, Runnable onStored) throws IOException {
-        this.file = new VersionedFile(path, "tipfleet chain, version 1");
+        this.file = new VersionedFile(path, FORMAT);
         this.store = store;
         this.onStored = onStored;
-        stored = file.read().map(CODEC::decode).orElse(Chain.EMPTY);
+        stored = file.<StampedChain>read(Map.of(
+                        FORMAT,
+                        CODEC::decode,
+                        FORMAT_1,
+                        bytes -> new StampedChain(0, new Codec<>(Chain.class).decode(bytes))))
+                .orElse(StampedChain.EMPTY);
         writer = new BackgroundWriter<>("chain-file", this::write);
     }
 
     Chain stored() {
+        return stored.chain();
+    }
+
+    StampedChain storedCopy() {
         return stored;
     }
 
-    /** @param forget gives the empty chain if the stored epoch is no higher than this */
-    Chain recall(@Nullable Long forget) {
-        return forget != null && stored.epoch() <= forget ? Chain.EMPTY : stored;
-    }
-
-    /** Why the last write failed, until one succeeds. No new block counts as held meanwhile. */
+    /** Why the last write failed, until one succeeds. Nothing is merged meanwhile. */
     @Nullable
     String trouble() {
         IOException failure = writer.failure();
@@ -50,8 +60,8 @@ final class ChainFile implements AutoCloseable {
     }
 
     /** Never blocks. */
-    void store(Chain chain) {
-        writer.offer(chain);
+    void store(StampedChain copy) {
+        writer.offer(copy);
     }
 
     /** Waits for the last chain to be written. */
@@ -60,17 +70,17 @@ final class ChainFile implements AutoCloseable {
         writer.close();
     }
 
-    private void write(Chain chain) throws IOException {
-        keepWhatIsForgottenBy(chain);
-        file.write(CODEC.encode(chain));
-        stored = chain;
+    private void write(StampedChain copy) throws IOException {
+        keepWhatIsForgottenBy(copy.chain());
+        file.write(CODEC.encode(copy));
+        stored = copy;
         onStored.run();
     }
 
     /** If the fleet has gone on from an older tip, nothing else will know that these blocks were served. */
     private void keepWhatIsForgottenBy(Chain next) throws IOException {
         Set<BlockInfo> stillServed = next.served();
-        for (BlockInfo block : stored.served()) {
+        for (BlockInfo block : stored.chain().served()) {
             if (!stillServed.contains(block)) {
                 store.keepForExport(block.hash());
             }

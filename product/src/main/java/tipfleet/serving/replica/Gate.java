@@ -1,71 +1,81 @@
 package tipfleet.serving.replica;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Confirmation.Refusal;
-import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.protocol.replica.Standing;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;
 
-/** Joins the session's word on the tip with that tip's snapshot. The control loop changes it; query threads read it. */
+/** Joins the session's word on the tips with their snapshots. The control loop changes it; query threads read it. */
 final class Gate implements TipGate {
     private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
 
-    /** A permit and its snapshot. The gate holds one pin of it for as long as the permit is the present one. */
-    private record Open(ReadPermit permit, Admitted admitted) {}
+    /** Decides for requests on the control loop, within a bounded time. Any thread may ask. */
+    interface Confirmer {
+        /** Polls for the tip, on behalf of the requests that have arrived by now. */
+        void confirm(Consumer<Confirmation> callback);
+
+        void confirm(long epoch, Hash block, Consumer<Confirmation> callback);
+    }
+
+    /** @param pins for each of the standing's tips, the gate's own pin; null if the store could not give it */
+    private record View(Standing standing, List<@Nullable Admitted> pins) {
+        @Nullable
+        Admitted retain(long epoch, Hash block) {
+            int index = standing.indexOf(epoch, block);
+            Admitted pin = index < 0 ? null : pins.get(index);
+            return pin != null && pin.snapshot().tryRetain() ? pin : null;
+        }
+    }
 
     private final BlockStore store;
-    private final Consumer<Consumer<Confirmation>> confirmer;
-    private volatile @Nullable Open open;
-    private volatile @Nullable Refusal refusal = Refusal.CUT_OFF;
+    private final Confirmer confirmer;
 
-    /** The snapshot that was asked for last, kept pinned so that one is made for each tip and not for each batch. */
-    private @Nullable Admitted latest;
+    private volatile View view = new View(Standing.AT_START, List.of());
 
-    /** @param confirmer asks the session, which answers on the control loop */
-    Gate(BlockStore store, Consumer<Consumer<Confirmation>> confirmer) {
+    Gate(BlockStore store, Confirmer confirmer) {
         this.store = store;
         this.confirmer = confirmer;
     }
 
     @Override
-    public @Nullable Admitted tryAdmit() {
-        Open now = open;
-        if (now == null || !now.admitted().snapshot().tryRetain()) {
-            return null;
+    public void admit(Consumer<Admission> callback) {
+        Refusal refusal = view.standing().refusalAt(MonotonicClock.nanos());
+        if (refusal != null) {
+            callback.accept(refused(refusal));
+            return;
         }
-        // The permit was the present one after the request arrived, and had not ended then if it has not now. So no
-        // later tip can have been answered from before this request, however long this thread is paused from here on.
-        if (now.permit().covers(MonotonicClock.nanos())) {
-            return now.admitted();
-        }
-        now.admitted().close();
-        return null;
+        // Only a replica that has joined since the last choice lacks the tip that its own poll has proved.
+        confirmer.confirm(decision ->
+                callback.accept(admission(decision == Refusal.UNKNOWN_TIP ? Refusal.CATCHING_UP : decision)));
     }
 
     @Override
-    public void admit(Consumer<Admission> callback) {
-        confirmer.accept(decision -> callback.accept(
-                switch (decision) {
-                    case Refusal reason -> refused(reason);
-                    case Confirmation.Confirmed(Tip tip) -> {
-                        Admitted admitted = pin(tip);
-                        yield admitted == null ? refused(Refusal.CATCHING_UP) : admitted;
-                    }
-                }));
+    public @Nullable Admitted tryAdmit(long epoch, Hash block) {
+        View now = view;
+        return now.standing().refusalAt(MonotonicClock.nanos()) == null ? now.retain(epoch, block) : null;
+    }
+
+    @Override
+    public void admit(long epoch, Hash block, Consumer<Admission> callback) {
+        confirmer.confirm(epoch, block, decision -> callback.accept(admission(decision)));
     }
 
     @Override
     public boolean ready() {
-        Open now = open;
-        return refusal == null || (now != null && now.permit().covers(MonotonicClock.nanos()));
+        return view.standing().isReady(MonotonicClock.nanos());
     }
 
     @Override
@@ -74,49 +84,37 @@ final class Gate implements TipGate {
         LOG.debug("refused a query", cause);
     }
 
-    void permitChanged(@Nullable ReadPermit permit) {
-        Open before = open;
-        Admitted admitted = permit == null ? null : pin(permit.tip());
-        open = permit == null || admitted == null ? null : new Open(permit, admitted);
-        if (before != null) {
-            before.admitted().close();
+    Standing standing() {
+        return view.standing();
+    }
+
+    /** Pins each new tip now, because the store cannot make its snapshot once later blocks have been merged. */
+    void standingChanged(Standing standing) {
+        View before = view;
+        List<@Nullable Admitted> pins = new ArrayList<>();
+        for (Tip tip : standing.tips()) {
+            Admitted kept = before.standing().tips().contains(tip)
+                    ? before.retain(tip.epoch(), tip.block().hash())
+                    : null;
+            pins.add(kept != null ? kept : pin(tip));
         }
+        view = new View(standing, pins);
+        before.pins().stream().filter(Objects::nonNull).forEach(Admitted::close);
     }
 
-    /** Returns whether that is news. */
-    boolean refusalChanged(@Nullable Refusal reason) {
-        Refusal before = refusal;
-        refusal = reason;
-        return before != reason;
-    }
-
-    /**
-     * The tip before this epoch is answered from until the handover takes effect. Its snapshot is kept, because merging
-     * starts now, and the store cannot make it again after that.
-     */
-    void epochCommitted(long epoch) {
-        if (latest != null && latest.tip().epoch() != epoch - 1) {
-            releaseLatest();
-        }
-    }
-
-    /** Lets go of the kept snapshot, because the tip has moved on or the store has changed under it. */
-    void releaseLatest() {
-        if (latest != null) {
-            latest.close();
-            latest = null;
-        }
-    }
-
-    /** Returns a new pin of the tip's snapshot, or null if the store cannot give it. */
     private @Nullable Admitted pin(Tip tip) {
-        // The epoch alone will not do: a coordinator that has lost tips gives their epochs to other blocks.
-        if (latest == null || !latest.tip().equals(tip)) {
-            releaseLatest();
-            Snapshot snapshot = store.pin(tip.block().hash(), tip.finalHeight());
-            latest = snapshot == null ? null : new Admitted(tip, snapshot);
-        }
-        return latest != null && latest.snapshot().tryRetain() ? latest : null;
+        Snapshot snapshot = store.pin(tip.block().hash(), tip.finalHeight());
+        return snapshot == null ? null : new Admitted(tip, snapshot);
+    }
+
+    private Admission admission(Confirmation decision) {
+        return switch (decision) {
+            case Refusal reason -> refused(reason);
+            case Confirmation.Confirmed(Tip tip) -> {
+                Admitted admitted = view.retain(tip.epoch(), tip.block().hash());
+                yield admitted == null ? refused(Refusal.CATCHING_UP) : admitted;
+            }
+        };
     }
 
     private static Refused refused(Refusal reason) {

@@ -16,14 +16,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
-import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.protocol.replica.Standing;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Folders;
 import tipfleet.runtime.os.Resources;
@@ -56,7 +57,7 @@ final class Rehearsal implements WarmUp.Practice {
     private final InetSocketAddress address;
     private final List<String> queries;
     private final List<PracticeClient> clients = new ArrayList<>();
-    private final AtomicLong epoch = new AtomicLong();
+
     private int rounds;
     private int asked;
 
@@ -69,7 +70,7 @@ final class Rehearsal implements WarmUp.Practice {
         BlockStore store = parts.add(BlockStore.open(folder, PracticeLedger.STORE, () -> {}));
         newest = ledger.fill(store);
         queries = ledger.queries(QUERIES);
-        gate = new Gate(store, this::confirm);
+        gate = new Gate(store, new AtOnce());
         loop = Transport.eventLoops("warm-up", 1);
         parts.add(() -> Transport.stop(loop));
         QueryServer server = parts.add(
@@ -95,8 +96,7 @@ final class Rehearsal implements WarmUp.Practice {
     @Override
     public void round() throws IOException {
         if (rounds % ROUNDS_PER_TIP == 0) {
-            ReadPermit unusable = unusablePermit();
-            loop.execute(() -> gate.permitChanged(unusable));
+            loop.execute(this::moveTip);
             clients.getFirst().send(rounds == 0 ? "/metrics" : "/health/live");
             clients.getFirst().receive();
         }
@@ -139,21 +139,23 @@ final class Rehearsal implements WarmUp.Practice {
         }
     }
 
-    /** Begins a handover in each of the ways that a query can meet one. */
-    private @Nullable ReadPermit unusablePermit() {
-        int handover = rounds / ROUNDS_PER_TIP;
-        long moment = handover % 3 == 1 ? Long.MIN_VALUE : Long.MAX_VALUE;
-        return handover % 3 == 0 ? null : new ReadPermit(newTip(), moment, moment);
+    /** Runs on the server's loop, which stands in for the control loop. */
+    private void moveTip() {
+        Tip tip = new Tip(gate.standing().servedEpoch() + 1, newest, PracticeLedger.FINAL_HEIGHT);
+        gate.standingChanged(
+                new Standing(ReplicaState.SERVING, null, Timing.NEVER, List.of(tip), tip.epoch(), tip.epoch(), false));
     }
 
-    private Tip newTip() {
-        return new Tip(epoch.incrementAndGet(), newest, PracticeLedger.FINAL_HEIGHT);
-    }
+    /** Stands in for the polls. */
+    private final class AtOnce implements Gate.Confirmer {
+        @Override
+        public void confirm(Consumer<Confirmation> callback) {
+            callback.accept(new Confirmation.Confirmed(gate.standing().tips().getLast()));
+        }
 
-    /** Ends a handover. It runs on the server's loop, which stands in for the control loop. */
-    private void confirm(Consumer<Confirmation> waiting) {
-        Tip tip = newTip();
-        gate.permitChanged(new ReadPermit(tip, Long.MIN_VALUE, Long.MAX_VALUE));
-        waiting.accept(new Confirmation.Confirmed(tip));
+        @Override
+        public void confirm(long epoch, Hash block, Consumer<Confirmation> callback) {
+            confirm(callback);
+        }
     }
 }

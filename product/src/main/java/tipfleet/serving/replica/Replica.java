@@ -11,10 +11,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
-import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.CoordinatorLinks;
+import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
@@ -56,7 +59,8 @@ public final class Replica implements AutoCloseable {
         store = parts.add(
                 BlockStore.open(data.path(), settings.store(), () -> importing.thenAccept(Importer::storeDamaged)));
         reportCache(metrics);
-        chainFile = parts.add(new ChainFile(data.resolve("chain"), store, () -> importing.thenRun(this::chainStored)));
+        chainFile = parts.add(
+                new ChainFile(data.resolve("chain"), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
         this.warmUp = warmUp;
 
@@ -72,9 +76,11 @@ public final class Replica implements AutoCloseable {
                 new Importer(store, chainFile, relay, network, stalls, settings.retention(), this::progressed));
 
         EventLoop control = loops.control().next();
-        Peer self = new Peer(settings.id(), peerApi.endpoint(), relay.endpoint());
-        session = new SessionHost(
-                self, settings.readMode(), chainFile.recall(settings.forgetEpoch()), control, store, new Wiring());
+        ReplicaAddresses addresses =
+                new ReplicaAddresses(network.advertised(settings.port()), peerApi.endpoint(), relay.endpoint());
+        TipPolls polls = parts.add(TipPolls.start(network, control, settings.coordinators()));
+        session =
+                new SessionHost(settings.id(), addresses, chainFile.storedCopy(), control, polls, store, new Wiring());
         queries = QueryServer.start(
                 new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
                 QueryLimits.DEFAULT,
@@ -104,7 +110,7 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    /** Turns unready, finishes its requests, returns its lease, and only then stops importing. */
+    /** Turns unready, finishes its requests, tells the leader, and only then stops importing. */
     @Override
     public void close() {
         try (parts) {
@@ -127,11 +133,6 @@ public final class Replica implements AutoCloseable {
                 settings.store()::cacheBytes);
     }
 
-    private void chainStored() {
-        importer.chainStored();
-        session.chainStored(chainFile.stored());
-    }
-
     private void progressed(Importer.Progress progress) {
         // A fleet with no tip has nobody to take this replica's requests meanwhile, so it is joined at once.
         Chain chain = progress.chain();
@@ -141,8 +142,9 @@ public final class Replica implements AutoCloseable {
 
     private final class Wiring implements SessionHost.Listener {
         @Override
-        public void chainChanged(Chain chain) {
-            importer.chainChanged(chain);
+        public void chainChanged(StampedChain copy) {
+            chainFile.store(copy);
+            importer.chainChanged(copy.chain());
         }
 
         @Override
@@ -157,8 +159,8 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-        public void remember(Chain chain) {
-            chainFile.store(chain);
+        public void rosterChanged(Roster roster) {
+            LOG.debug("the fleet has {} replicas", roster.replicas().size());
         }
     }
 

@@ -3,7 +3,6 @@ package tipfleet.serving.replica;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.control.Seats;
 import tipfleet.storage.store.StoreSettings;
@@ -11,7 +10,6 @@ import tipfleet.storage.store.StoreSettings;
 /**
  * Everything that an operator decides about a replica.
  *
- * @param forgetEpoch the highest epoch that this replica has served, to let it follow a coordinator that has lost it
  * @param drainTime how long to keep answering after turning unready, so that balancers can move away
  * @param drills null in production
  */
@@ -20,10 +18,10 @@ public record ReplicaSettings(
         Path data,
         int port,
         Seats coordinators,
-        ReadMode readMode,
+
         ImportPlan.Limits retention,
         StoreSettings store,
-        @Nullable Long forgetEpoch,
+
         Duration drainTime,
         @Nullable Drills drills) {
 

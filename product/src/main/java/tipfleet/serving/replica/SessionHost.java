@@ -5,24 +5,26 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.ReadMode;
-import tipfleet.protocol.ReplicaState;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.replica.Confirmation;
-import tipfleet.protocol.replica.ReadPermit;
 import tipfleet.protocol.replica.ReplicaSession;
 import tipfleet.protocol.replica.SessionEffects;
+import tipfleet.protocol.replica.Standing;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.Roster;
+import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.os.DeadlineTimer;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.storage.store.BlockStore;
@@ -33,37 +35,52 @@ final class SessionHost {
 
     /** What the rest of the replica hears, on the control loop. */
     interface Listener {
-        void chainChanged(Chain chain);
+        void chainChanged(StampedChain copy);
 
         void sourcesChanged(Sources sources);
 
-        /** A new tip may be admitted now, or is about to be. */
-        void tipChanged();
+        void rosterChanged(Roster roster);
 
-        void remember(Chain chain);
+        /** A poll would now prove a newer tip. */
+        void tipChanged();
     }
 
     private final String id;
     private final EventLoop loop;
     private final Listener listener;
-    private final BlockStore store;
+
     private final Gate gate;
     private final ReplicaSession session;
     private final DeadlineTimer timer;
     private final CountDownLatch left = new CountDownLatch(1);
-    private long highestEpoch;
-    private long chainEpoch;
-    private long permitEpoch;
 
-    SessionHost(Peer self, ReadMode mode, Chain newestHeard, EventLoop loop, BlockStore store, Listener listener) {
-        this.id = self.id();
-        this.highestEpoch = newestHeard.epoch();
+    /** @param polls must run on the same loop */
+    SessionHost(
+            String id,
+            ReplicaAddresses addresses,
+            StampedChain stored,
+            EventLoop loop,
+            TipPolls polls,
+            BlockStore store,
+            Listener listener) {
+        this.id = id;
         this.loop = loop;
         this.listener = listener;
-        this.store = store;
-        session = new ReplicaSession(self, new SecureRandom().nextLong(), mode, newestHeard, new Effects());
+        session = new ReplicaSession(id, addresses, new SecureRandom().nextLong(), stored, new Effects());
         timer = new DeadlineTimer(loop, session::nextDeadlineNanos, session::tick);
-        gate = new Gate(store, callback -> submit(now -> session.confirm(callback, now)));
+        DirectReads direct = new DirectReads(
+                polls, loop, (result, callback) -> timer.run(now -> session.confirm(result, callback, now)));
+        gate = new Gate(store, new Gate.Confirmer() {
+            @Override
+            public void confirm(Consumer<Confirmation> callback) {
+                direct.add(callback);
+            }
+
+            @Override
+            public void confirm(long epoch, Hash block, Consumer<Confirmation> callback) {
+                submit(now -> session.confirm(epoch, block, callback, now));
+            }
+        });
     }
 
     Gate gate() {
@@ -78,26 +95,16 @@ final class SessionHost {
     /** Tells the coordinator what is held, and what keeps this replica from holding more. */
     void report(@Nullable Holdings holdings, @Nullable String trouble) {
         submit(now -> {
-            if (holdings == null) {
-                gate.releaseLatest();
-            }
             session.troubleChanged(trouble);
             session.holdingsChanged(holdings, now);
         });
     }
 
-    void chainStored(Chain stored) {
-        submit(now -> session.chainStored(stored, now));
-    }
-
-    /** Returns the lease, so that the tip need not wait for it to run out, and lets go of every snapshot. */
+    /** Tells the leader, so that the tip need not wait for its silence, and lets go of every snapshot. */
     void leave(Duration patience) throws InterruptedException {
-        submit(now -> {
-            session.leave(now);
-            gate.releaseLatest();
-        });
+        submit(session::leave);
         if (!left.await(patience.toNanos(), TimeUnit.NANOSECONDS)) {
-            LOG.info("{}: no leader took the lease back; it will run out", id);
+            LOG.info("{}: no leader has heard that this replica is leaving", id);
         }
     }
 
@@ -107,13 +114,8 @@ final class SessionHost {
 
     private final class Effects implements SessionEffects {
         @Override
-        public void chainChanged(Chain chain) {
-            if (chain.epoch() != chainEpoch) {
-                chainEpoch = chain.epoch();
-                gate.epochCommitted(chainEpoch);
-                listener.tipChanged();
-            }
-            listener.chainChanged(chain);
+        public void chainChanged(StampedChain copy) {
+            listener.chainChanged(copy);
         }
 
         @Override
@@ -122,38 +124,31 @@ final class SessionHost {
         }
 
         @Override
-        public void permitChanged(@Nullable ReadPermit permit) {
-            gate.permitChanged(permit);
-            if (permit != null && permit.tip().epoch() != permitEpoch) {
-                permitEpoch = permit.tip().epoch();
+        public void rosterChanged(Roster roster) {
+            listener.rosterChanged(roster);
+        }
+
+        @Override
+        public void standingChanged(Standing standing) {
+            Standing before = gate.standing();
+            gate.standingChanged(standing);
+            Confirmation.Refusal refusal = standing.refusal();
+            if (refusal != before.refusal()) {
+                LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
+            }
+            if (standing.servedEpoch() != before.servedEpoch() || refusal != before.refusal()) {
                 listener.tipChanged();
             }
         }
 
         @Override
-        public void standingChanged(ReplicaState state, Confirmation.@Nullable Refusal refusal) {
-            if (gate.refusalChanged(refusal)) {
-                LOG.info("{}: {}", id, refusal == null ? "serving" : "refusing queries: " + refusal.code());
-                if (refusal == Confirmation.Refusal.EPOCH_REGRESSED) {
-                    LOG.error(
-                            "{}: {}. It has gone another way since. Wait for it to reach epoch {}, or restart with --forget-epoch {}",
-                            id,
-                            refusal.message(),
-                            highestEpoch,
-                            highestEpoch);
-                }
-            }
-        }
-
-        @Override
-        public void remember(Chain chain) {
-            highestEpoch = chain.epoch();
-            listener.remember(chain);
-        }
-
-        @Override
-        public boolean hasFile(BlockInfo block) {
-            return store.isUnsettled(block.hash());
+        public void tipWasLost(Tip tip) {
+            LOG.error(
+                    "{}: the coordinator has recovered without {}, which this replica had heard to be the tip of epoch {}."
+                            + " Clients may have seen the tip go back. The block is kept for `tipfleet export`",
+                    id,
+                    tip.block(),
+                    tip.epoch());
         }
 
         @Override

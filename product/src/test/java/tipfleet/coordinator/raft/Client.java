@@ -3,96 +3,154 @@ package tipfleet.coordinator.raft;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
 
-/** The user of one member. Its state is the count of commands applied, and it checks what the listener promises. */
-final class Client implements LogListener {
+/** The user of one member. Its state is the last command applied, and it checks what the listener promises. */
+final class Client implements LogListener, StateFunctions {
+    /** {@code recorded} was in the archive when the command was proposed. */
+    private record Proposal(long command, long recorded) {}
+
     private final History history;
     private final Consumer<Runnable> whenThreadGetsThere;
-    private final Queue<Long> proposed = new ArrayDeque<>();
-    private final NavigableMap<Long, Integer> appliedAnywhereAtRound = new TreeMap<>();
+    private final IntSupplier generation;
+    private final Queue<Proposal> proposed = new ArrayDeque<>();
+    private final NavigableMap<Long, Map.Entry<Integer, Integer>> frontierAtRound = new TreeMap<>();
+    private final Map<Long, Long> stateAtRecord = new TreeMap<>();
     Reach reach = new Reach(10, true);
-    int doubt;
-    int restart;
-    private int applied;
-    private int leadingTerm;
+    boolean caughtUp;
+    boolean replaced;
+    boolean wantsChains;
+    long state;
+    private long leadingTerm;
     private long round;
+    private long recordNumber;
+    private long recorded;
 
-    Client(History history, Consumer<Runnable> whenThreadGetsThere) {
+    Client(History history, Consumer<Runnable> whenThreadGetsThere, IntSupplier generation) {
         this.history = history;
         this.whenThreadGetsThere = whenThreadGetsThere;
+        this.generation = generation;
+    }
+
+    static Bytes bytes(long value) {
+        return Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
     }
 
     boolean leads() {
         return leadingTerm > 0;
     }
 
+    long leadingTerm() {
+        return leadingTerm;
+    }
+
     int applied() {
-        return applied;
+        return history.depth(state);
     }
 
     void write(RaftMember member) {
         if (leads()) {
             long command = history.newCommand();
-            proposed.add(command);
+            proposed.add(new Proposal(command, recorded));
             member.propose(leadingTerm, List.of(bytes(command)));
+            stateAtRecord.put(++recordNumber, state);
+            member.writeRecord(leadingTerm, recordNumber);
         }
     }
 
     void read(RaftMember member) {
         if (leads()) {
-            appliedAnywhereAtRound.put(++round, history.commands.size());
+            frontierAtRound.put(++round, history.frontier());
             member.confirm(leadingTerm, round);
         }
     }
 
     @Override
     public void apply(Bytes bytes) {
-        long command = ByteBuffer.wrap(bytes.array()).getLong();
-        int place = applied++;
-        whenThreadGetsThere.accept(() -> history.applied(place, command));
+        long before = state;
+        long command = number(bytes);
+        int in = generation.getAsInt();
+        history.follows(before, command);
+        state = command;
+        whenThreadGetsThere.accept(() -> history.committed(in, before, command));
         if (leads()) {
-            history.require(Long.valueOf(command).equals(proposed.poll()), "a leader's proposal was skipped");
+            Proposal proposal = proposed.poll();
+            history.require(proposal != null && proposal.command() == command, "a leader's proposal was skipped");
+            long term = leadingTerm;
+            long owed = history.owesEveryCommit || proposal == null ? command : proposal.recorded();
+            whenThreadGetsThere.accept(() -> history.owe(term, owed));
         }
     }
 
     @Override
     public Bytes snapshot() {
-        return bytes(applied);
+        return bytes(state);
     }
 
     @Override
     public void restore(Bytes snapshot) {
-        applied = (int) ByteBuffer.wrap(snapshot.array()).getLong();
+        state = number(snapshot);
     }
 
     @Override
-    public void elected(int term, Setbacks reported) {
-        doubt = reported.doubt();
-        restart = reported.restart();
+    public void caughtUp(int in) {
+        caughtUp = true;
+    }
+
+    @Override
+    public void stopped() {
+        caughtUp = false;
+    }
+
+    @Override
+    public void startNumbersChanged(StartNumbers numbers) {}
+
+    @Override
+    public void elected(long term) {
         leadingTerm = term;
-        whenThreadGetsThere.accept(() -> history.require(history.termsLed.add(term), "a term had two leaders"));
+        long opening = state;
+        whenThreadGetsThere.accept(() -> history.elected(term, opening));
     }
 
     @Override
     public void deposed() {
         leadingTerm = 0;
+        recorded = 0;
         proposed.clear();
-        appliedAnywhereAtRound.clear();
+        frontierAtRound.clear();
+        stateAtRecord.clear();
     }
 
     @Override
-    public void confirmed(int term, long confirmedRound) {
+    public void confirmed(long term, long confirmedRound) {
         if (term == leadingTerm) {
-            NavigableMap<Long, Integer> answered = appliedAnywhereAtRound.headMap(confirmedRound, true);
-            answered.values().forEach(count -> history.require(applied >= count, "a confirmed read was stale"));
+            NavigableMap<Long, Map.Entry<Integer, Integer>> answered = frontierAtRound.headMap(confirmedRound, true);
+            for (Map.Entry<Integer, Integer> frontier : answered.values()) {
+                int order = Integer.compare(Terms.generation(term), frontier.getKey());
+                history.require(
+                        order > 0 || (order == 0 && applied() >= frontier.getValue()), "a confirmed read was stale");
+            }
             history.roundsConfirmed += answered.size();
             answered.clear();
         }
+    }
+
+    @Override
+    public void recordWritten(long term, long number) {
+        recorded = stateAtRecord.getOrDefault(number, recorded);
+    }
+
+    @Override
+    public void askForChains(long term, long version) {
+        wantsChains = true;
     }
 
     @Override
@@ -101,11 +159,37 @@ final class Client implements LogListener {
     }
 
     @Override
+    public void replaced() {
+        replaced = true;
+    }
+
+    @Override
     public void failed(Throwable cause) {
         history.require(false, "a member failed: " + cause);
     }
 
-    private static Bytes bytes(long value) {
-        return Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+    @Override
+    public Bytes replay(LogImage log) {
+        long last = log.snapshot() == null ? 0 : number(log.snapshot().state());
+        for (Bytes command : log.commands()) {
+            history.follows(last, number(command));
+            last = number(command);
+        }
+        return bytes(last);
+    }
+
+    /** Here a replica's chain is a whole state. */
+    @Override
+    public long chainVersion(Bytes of) {
+        return history.depth(number(of));
+    }
+
+    @Override
+    public Bytes withChain(Bytes of, Bytes chain) {
+        return chain;
+    }
+
+    private static long number(Bytes bytes) {
+        return ByteBuffer.wrap(bytes.array()).getLong();
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.coordinator.raft.LogImage.Entry;
 import tipfleet.coordinator.raft.LogImage.Position;
 import tipfleet.coordinator.raft.LogImage.Snapshot;
+import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.os.Frames;
 
@@ -63,7 +64,7 @@ class DurableLogTest {
             for (int padded : List.of(length, whole.length + 100)) {
                 file.content = Arrays.copyOf(Arrays.copyOf(whole, length), padded);
                 DurableLog log = open(file);
-                assertThat(log.isIntact()).isTrue();
+                assertThat(log.isBlank()).isFalse();
                 log.append(List.of(entry(2, 3)));
                 log.sync();
                 assertThat(open(file).image().entries()).containsExactly(entry(1, 1), entry(1, 2), entry(2, 3));
@@ -76,7 +77,7 @@ class DurableLogTest {
         List<Integer> ends = writeThreeSyncs();
         for (int offset = 0; offset < ends.get(1); offset++) {
             file.content[offset] ^= 4;
-            assertThat(open(file).isIntact()).as("byte %d", offset).isFalse();
+            assertThat(open(file).isBlank()).as("byte %d", offset).isTrue();
             file.content[offset] ^= 4;
         }
     }
@@ -84,12 +85,12 @@ class DurableLogTest {
     @Property(seed = "1")
     void noiseIsNeverTakenForALog(@ForAll byte[] noise) throws IOException {
         file.content = noise;
-        assertThat(open(file).isIntact()).isFalse();
+        assertThat(open(file).isBlank()).isTrue();
     }
 
     @Test
     void anotherVersionIsRefusedAndNotTakenForDamage() {
-        file.content = Frames.frame("tipfleet raft log, version 2".getBytes(UTF_8));
+        file.content = Frames.frame("tipfleet raft log, version 3".getBytes(UTF_8));
         assertThatThrownBy(() -> open(file)).hasMessageContaining("format");
     }
 
@@ -97,6 +98,20 @@ class DurableLogTest {
     void formattingNeverOverwritesALog() throws IOException {
         formatted(file);
         assertThatThrownBy(() -> RaftMember.format(file)).hasMessageContaining("already has a log");
+    }
+
+    @Test
+    void aMemberWithNoLogStoresClaimsAndNumbersAndStaysBlankUntilItIsCreated() throws IOException {
+        StartNumbers numbers = StartNumbers.NONE.with("c1", 7);
+        DurableLog log = open(file);
+        log.storeStartNumbers(numbers);
+        log.storeClaim(4);
+        assertThat(open(file).isBlank()).isTrue();
+
+        DurableLog created = formatted(file);
+        assertThat(created.isBlank()).isFalse();
+        assertThat(created.claim()).isEqualTo(4);
+        assertThat(created.startNumbers()).isEqualTo(numbers);
     }
 
     private List<Integer> writeThreeSyncs() throws IOException {

@@ -37,7 +37,11 @@ class ForgottenVoteTest {
     private Envelope heldUpRequest() {
         candidate.crash();
         return new Envelope(
-                0, cluster.lastSentBy.get(voter).ticket(), 0, 0, new AskVote(100, new Position(99, 1), false));
+                0,
+                cluster.lastSentBy.get(voter).ticket(),
+                voter.member().startNumbers(),
+                voter.member().status().generation(),
+                new AskVote(100, new Position(99, 1), false));
     }
 
     private void deliver(Envelope request) {

@@ -1,20 +1,48 @@
 package tipfleet.coordinator.raft;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import tipfleet.protocol.Terms;
 
-/** Everything that any member has applied, and the first broken rule. MicroRaft would swallow a thrown one. */
+/**
+ * Everything that any member has applied, and the first broken rule. MicroRaft would swallow a thrown one.
+ *
+ * <p>Commands are numbers, and a state is the last command applied. They form a tree, since a founding on old disks may
+ * give up commits that were never recorded. A command is <em>owed</em> if every later leader must have it.
+ */
 final class History {
-    final List<Long> commands = new ArrayList<>();
-    final Set<Integer> termsLed = new HashSet<>();
+    final Set<Long> termsLed = new HashSet<>();
+    /** False once disks may go back. Then a command is owed only if it was recorded before a later one committed. */
+    boolean owesEveryCommit = true;
+
+    long lastCommitted;
     long roundsConfirmed;
     String violation;
+
+    private final Map<Long, Long> parents = new HashMap<>();
+    private final Map<Long, Integer> depths = new HashMap<>(Map.of(0L, 0));
+    private final Map<List<Long>, Long> nextInGeneration = new HashMap<>();
+    private final NavigableMap<Long, Long> stateAtElection = new TreeMap<>();
+    private final NavigableMap<Long, Long> owedByTerm = new TreeMap<>();
+    private final NavigableMap<Integer, Integer> deepestByGeneration = new TreeMap<>();
     private long lastCommand;
 
     long newCommand() {
         return ++lastCommand;
+    }
+
+    int depth(long state) {
+        return depths.get(state);
+    }
+
+    /** The newest generation that has committed anything, and how many commands it has. */
+    Map.Entry<Integer, Integer> frontier() {
+        return deepestByGeneration.isEmpty() ? Map.entry(0, 0) : deepestByGeneration.lastEntry();
     }
 
     void require(boolean holds, String rule) {
@@ -23,10 +51,34 @@ final class History {
         }
     }
 
-    void applied(int place, long command) {
-        if (place == commands.size()) {
-            commands.add(command);
+    void follows(long state, long command) {
+        require(parents.computeIfAbsent(command, _ -> state) == state, "a command was applied to two states");
+        depths.put(command, depth(state) + 1);
+    }
+
+    void committed(int generation, long state, long command) {
+        long first = nextInGeneration.computeIfAbsent(List.of((long) generation, state), _ -> command);
+        require(first == command, "a committed command was replaced");
+        deepestByGeneration.merge(generation, depth(command), Math::max);
+        lastCommitted = Math.max(lastCommitted, command);
+    }
+
+    void elected(long term, long state) {
+        require(termsLed.add(term), "a term had two leaders");
+        stateAtElection.put(term, state);
+        owedByTerm.headMap(term, false).values().forEach(owed -> requireKept(term, owed));
+    }
+
+    void owe(long term, long command) {
+        owedByTerm.put(term, command);
+        stateAtElection.tailMap(term, false).keySet().forEach(later -> requireKept(later, command));
+    }
+
+    private void requireKept(long term, long owed) {
+        long state = stateAtElection.get(term);
+        while (depth(state) > depth(owed)) {
+            state = parents.get(state);
         }
-        require(place < commands.size() && commands.get(place) == command, "a committed command was replaced");
+        require(state == owed, "the leader of term " + Terms.text(term) + " has lost a command that is owed");
     }
 }

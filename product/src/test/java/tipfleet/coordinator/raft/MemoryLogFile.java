@@ -1,7 +1,6 @@
 package tipfleet.coordinator.raft;
 
 import java.nio.ByteBuffer;
-import java.util.function.Function;
 
 final class MemoryLogFile implements LogFile {
     byte[] content = new byte[0];
@@ -24,12 +23,7 @@ final class MemoryLogFile implements LogFile {
     }
 
     @Override
-    public void replace(Function<String, byte[]> newContent) {
-        content = newContent.apply("seal");
-    }
-
-    @Override
-    public boolean isCopy(String seal) {
-        return false;
+    public void replace(byte[] newContent) {
+        content = newContent;
     }
 }

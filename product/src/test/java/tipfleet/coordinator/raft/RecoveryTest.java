@@ -2,6 +2,7 @@ package tipfleet.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,29 +11,55 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.coordinator.raft.MemberStatus.Role;
+import tipfleet.protocol.Terms;
 
+/** Restarts and old disks. The cluster's history fails any run in which a later leader lacks an owed command. */
 class RecoveryTest {
+    /** Two seconds for the replicas, after up to a second for an absent member and some turns. */
+    private static final long FOUNDING_MILLIS = 5000;
+
+    /** A founder on old disks learns from the archive that its number is taken, and begins again. */
+    private static final long OUTBID_FOUNDING_MILLIS = FOUNDING_MILLIS + 2500;
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aForgetfulMemberDoesNotFormAMajorityWithALaggingOne(boolean wiped) {
+    void aForgetfulMemberAndALaggingOneGoOnFromTheArchivesRecord(boolean wiped) {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.allowOldDisks();
         SimulatedMachine onlyCopy = forgetWhileAnotherLags(cluster, wiped);
-        cluster.run(10_000);
-        assertThat(cluster.findLeader()).isEmpty();
+        cluster.awaitProgress(FOUNDING_MILLIS);
 
         onlyCopy.start();
-        cluster.awaitProgress(2000);
+        cluster.await("it rejoins", 1000, onlyCopy::votes);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void withoutRecoveryThatMajorityLosesCommits(boolean wiped) {
+    void withoutTheArchiveTheyWaitForTheThirdAndLoseNoCommit(boolean wiped) {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        cluster.skipRecovery = true;
-        forgetWhileAnotherLags(cluster, wiped);
+        cluster.archive.away = true;
+        SimulatedMachine onlyCopy = forgetWhileAnotherLags(cluster, wiped);
+        cluster.run(60_000);
+        assertThat(cluster.findLeader()).isEmpty();
+        cluster.await(
+                "a founder says why",
+                10_000,
+                () -> cluster.machines.stream()
+                        .filter(SimulatedMachine::isUp)
+                        .flatMap(machine -> machine.member().obstacle().stream())
+                        .anyMatch(text -> text.endsWith("(the archive is away), or else for " + onlyCopy.name())));
+
+        onlyCopy.start();
+        cluster.awaitProgress(15_000);
+    }
+
+    @Test
+    void resumingFromItsOwnDiskLosesCommits() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.resumesFromOwnDisk = true;
+        forgetWhileAnotherLags(cluster, false);
         assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining("a broken rule");
     }
 
@@ -51,46 +78,76 @@ class RecoveryTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aLeaderThatIsBackAtOnceRejoinsAndFoundsNothing(int size) {
+        for (int seed = 0; seed < 20; seed++) {
+            SimulatedCluster cluster = SimulatedCluster.started(size, seed);
+            SimulatedMachine leader = cluster.leader();
+            restart(leader, leader.disk);
+            cluster.await("it votes", 1500, leader::votes);
+            assertThat(generationOfLeader(cluster)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aRejoinedMemberIsNotCaughtUpUntilItHasAppliedWhatItCopied() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine follower = cluster.followers().getFirst();
+        cluster.drop = (from, to, message) -> to.equals(follower) && message instanceof PeerMessage.Raft;
+        restart(follower, follower.disk);
+        cluster.await("it votes", 1000, follower::votes);
+        cluster.run(1000);
+        assertThat(follower.client().caughtUp).isFalse();
+
+        cluster.drop = (from, to, message) -> false;
+        cluster.await("it has caught up", 1000, () -> follower.client().caughtUp);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
-    void emptyDisksNeverFoundACluster(int size) {
-        SimulatedCluster cluster = new SimulatedCluster(size, 1);
+    void emptyDisksFoundAGenerationOnlyWhenTheOperatorAsksForARestore(int size) {
+        SimulatedCluster cluster = SimulatedCluster.started(size, 1);
+        cluster.allowOldDisks();
         cluster.machines.forEach(machine -> restart(machine, new byte[0]));
-        cluster.machines.forEach(machine -> machine.group.seats().forEach(machine.member()::writeOff));
-        cluster.run(10_000);
-        assertThat(cluster.machines)
-                .allMatch(machine -> machine.member().status().role() == Role.BLANK);
-        assertThat(cluster.machines).allMatch(machine -> machine.disk.length == 0);
+        cluster.run(30_000);
+        for (SimulatedMachine machine : cluster.machines) {
+            assertThat(machine.member().status().role()).isEqualTo(Role.BLANK);
+            assertThat(machine.member().obstacle().orElseThrow()).contains("tipfleet restore");
+        }
+
+        cluster.machines.getLast().member().restore();
+        cluster.awaitProgress(OUTBID_FOUNDING_MILLIS);
     }
 
     @Test
-    void twoWipedOfThreeWaitForTheOperator() {
-        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        List<SimulatedMachine> wiped = cluster.followers();
-        wiped.forEach(machine -> restart(machine, new byte[0]));
-        cluster.run(10_000);
-        assertThat(wiped.getFirst().member().awaited())
-                .containsExactly(wiped.getLast().name());
-
-        wiped.getFirst().member().writeOff(wiped.getLast().name());
-        cluster.awaitProgress(2000);
-        cluster.await("the other follows", 1000, wiped.getLast()::votes);
-        cluster.awaitProgress(2000);
-        assertThat(cluster.leader().client().doubt).isPositive();
+    void aRestoreFoundsNothingWhileTheArchiveIsAwayOrEmpty() {
+        SimulatedCluster cluster = new SimulatedCluster(3, 1);
+        cluster.machines.forEach(machine -> restart(machine, new byte[0]));
+        for (boolean away : List.of(true, false)) {
+            cluster.archive.away = away;
+            cluster.machines.forEach(machine -> machine.member().restore());
+            cluster.run(60_000);
+        }
+        assertThat(cluster.history.termsLed).isEmpty();
     }
 
     @Test
-    void aRestartWhileAPeerIsGoneForGoodWaitsForTheOperator() {
+    void twoWipedOfThreeRecoverByThemselves() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        SimulatedMachine gone = cluster.followers().getFirst();
+        cluster.followers().forEach(machine -> restart(machine, new byte[0]));
+        cluster.run(100);
+        cluster.awaitProgress(FOUNDING_MILLIS);
+    }
+
+    @Test
+    void aRestartWhileAPeerIsGoneForGoodNeedsNoOperator() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
         SimulatedMachine restarted = cluster.followers().getLast();
-        gone.crash();
+        cluster.followers().getFirst().crash();
         restart(restarted, restarted.disk);
-        cluster.run(10_000);
-        assertThat(restarted.votes()).isFalse();
-
-        restarted.member().writeOff(gone.name());
-        cluster.awaitProgress(2000);
-        assertThat(cluster.leader().client().doubt).isZero();
+        cluster.run(100);
+        cluster.awaitProgress(FOUNDING_MILLIS);
+        assertThat(generationOfLeader(cluster)).isEqualTo(2);
     }
 
     @ParameterizedTest
@@ -98,6 +155,7 @@ class RecoveryTest {
     void aWholeClusterRestartsInAnyOrderWithOneDiskWiped(int size) {
         for (int seed = 0; seed < 10; seed++) {
             SimulatedCluster cluster = SimulatedCluster.started(size, seed);
+            cluster.allowOldDisks();
             List<SimulatedMachine> order = new ArrayList<>(cluster.machines);
             order.forEach(SimulatedMachine::crash);
             if (size > 1) {
@@ -108,22 +166,22 @@ class RecoveryTest {
                 cluster.run(cluster.random.nextInt(3000));
                 machine.start();
             }
-            cluster.awaitProgress(2000);
+            cluster.awaitProgress(FOUNDING_MILLIS);
         }
     }
 
     @Test
-    void fourOfFiveRestartWithoutTheFifth() {
+    void threeOfFiveRestartWithoutTheOthers() {
         SimulatedCluster cluster = SimulatedCluster.started(5, 1);
-        List<SimulatedMachine> four = cluster.followers();
+        List<SimulatedMachine> three = cluster.followers().subList(0, 3);
         cluster.machines.forEach(SimulatedMachine::crash);
-        four.forEach(SimulatedMachine::start);
-        cluster.awaitProgress(5000);
+        three.forEach(SimulatedMachine::start);
+        cluster.awaitProgress(FOUNDING_MILLIS);
     }
 
     /** The leader holds an acknowledgement that its giver has forgotten, and must not complete a quorum with it. */
     @Test
-    void aLeaderThatWasNotHeardCannotUseAForgottenAcknowledgement() {
+    void aMemberThatCannotHearTheLeaderNeitherRejoinsNorDisturbsIt() {
         SimulatedCluster cluster = SimulatedCluster.started(5, 1);
         SimulatedMachine leader = cluster.leader();
         SimulatedMachine forgetful = cluster.followers().getFirst();
@@ -132,138 +190,197 @@ class RecoveryTest {
                 && message instanceof PeerMessage.Append append
                 && !append.entries().isEmpty();
         cluster.run(100);
-        int oldTerm = leader.member().status().term();
 
         cluster.cut(leader, forgetful);
         cluster.cut(forgetful, leader);
         restart(forgetful, new byte[0]);
-        cluster.await("it votes", 5000, forgetful::votes);
-        cluster.run(200);
-        assertThat(others).allMatch(other -> other.member().status().term() > oldTerm);
+        cluster.run(10_000);
+        assertThat(forgetful.votes()).isFalse();
 
         cluster.drop = (from, to, message) -> false;
         cluster.awaitProgress(2000);
-    }
-
-    /** The others run on, and one of them may be elected. Their stops and starts must not lose the doubt either. */
-    @ParameterizedTest
-    @CsvSource({"1, 0, false", "1, 1, true", "3, 1, false", "3, 2, true", "3, 3, true", "5, 2, false", "5, 3, true"})
-    void everyLaterLeaderIsToldIfAndOnlyIfMostLogsWereCopies(int size, int copies, boolean doubted) {
-        for (int seed = 0; seed < 10; seed++) {
-            SimulatedCluster cluster = SimulatedCluster.started(size, seed);
-            int termBefore = cluster.leader().member().status().term();
-            List<SimulatedMachine> restored = cluster.machines.subList(0, copies);
-            restored.forEach(SimulatedMachine::crash);
-            for (SimulatedMachine machine : restored) {
-                machine.diskIsCopy = true;
-                machine.start();
-                cluster.run(cluster.random.nextInt(300));
-            }
-            cluster.run(500);
-            cluster.awaitProgress(3000);
-            assertThat(cluster.leader().client().doubt > termBefore)
-                    .as("seed %d", seed)
-                    .isEqualTo(doubted);
-
-            cluster.machines.forEach(SimulatedMachine::crash);
-            cluster.machines.forEach(SimulatedMachine::start);
-            cluster.awaitProgress(3000);
-            assertThat(cluster.leader().client().doubt > termBefore)
-                    .as("seed %d", seed)
-                    .isEqualTo(doubted);
-        }
+        assertThat(cluster.history.termsLed).hasSize(1);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1, true", "3, 1, false", "3, 2, true", "3, 3, true", "5, 2, false", "5, 3, true"})
-    void everyLaterLeaderIsToldIfAndOnlyIfMostWereStoppedAtOnce(int size, int stopped, boolean told) {
-        for (int seed = 0; seed < 10; seed++) {
-            SimulatedCluster cluster = SimulatedCluster.started(size, seed);
-            cluster.run(3000);
-            int termBefore = cluster.leader().member().status().term();
-            List<SimulatedMachine> restarted = cluster.machines.subList(0, stopped);
-            restarted.forEach(SimulatedMachine::crash);
-            for (SimulatedMachine machine : restarted) {
-                machine.start();
-                cluster.run(cluster.random.nextInt(300));
-            }
-            cluster.run(3000);
-            cluster.awaitProgress(3000);
-            int restart = cluster.leader().client().restart;
-            assertThat(restart > termBefore).as("seed %d", seed).isEqualTo(told);
-
-            SimulatedMachine leader = cluster.leader();
-            leader.crash();
-            leader.start();
-            cluster.awaitProgress(3000);
-            assertThat(cluster.leader().client().restart).as("seed %d", seed).isGreaterThanOrEqualTo(restart);
-        }
-    }
-
-    /** Its terms have been used again, and its log looks the best. */
-    @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void aCopyFromALostHistoryNeverOutranksAMajorityOfOriginals(int size) {
+    @ValueSource(ints = {1, 3, 5})
+    void everyDiskGoesBackPastSomeFoundings(int size) {
         SimulatedCluster cluster = SimulatedCluster.started(size, 1);
-        List<byte[]> lost = goBackPastSomeElections(cluster, false);
-        cluster.history.termsLed.clear();
-        cluster.awaitProgress(3000);
+        cluster.allowOldDisks();
+        List<byte[]> early = disks(cluster);
+        for (int founding = 0; founding < 3; founding++) {
+            restartAll(cluster, disks(cluster));
+            cluster.awaitProgress(FOUNDING_MILLIS);
+            cluster.run(500);
+        }
+        int before = generationOfLeader(cluster);
 
-        SimulatedMachine original = cluster.machines.getLast();
-        restart(original, original.disk);
-        restore(cluster.machines.getFirst(), lost.getFirst());
-
-        assertEveryMemberCanLead(cluster);
+        restartAll(cluster, early);
+        cluster.awaitProgress(OUTBID_FOUNDING_MILLIS);
+        assertThat(generationOfLeader(cluster)).isGreaterThan(before);
     }
 
+    /** The lost history has far more entries and terms than the one that replaced it. */
     @Test
-    void aRestoredClusterUsesNoTermAgainSoItOutranksEveryBackupOfTheLostHistory() {
+    void backupsOfAHistoryThatWasGivenUpNeverOutrankItsSuccessor() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        List<byte[]> lost = goBackPastSomeElections(cluster, true);
-        cluster.awaitProgress(3000);
-        cluster.run(500);
-
-        List<SimulatedMachine> followers = cluster.followers();
-        followers.forEach(machine -> restore(machine, lost.get(cluster.machines.indexOf(machine))));
-
-        assertEveryMemberCanLead(cluster);
-    }
-
-    /** Restarts every member on a backup, and returns the disks that they had. */
-    private static List<byte[]> goBackPastSomeElections(SimulatedCluster cluster, boolean asCopies) {
-        int kept = cluster.history.commands.size();
-        List<byte[]> early =
-                cluster.machines.stream().map(machine -> machine.disk).toList();
+        cluster.allowOldDisks();
+        List<byte[]> early = disks(cluster);
+        cluster.archive.away = true;
         for (int election = 0; election < 6; election++) {
             restart(cluster.leader(), cluster.leader().disk);
             cluster.run(3000);
         }
-        List<byte[]> late =
-                cluster.machines.stream().map(machine -> machine.disk).toList();
+        List<byte[]> lost = disks(cluster);
         cluster.machines.forEach(SimulatedMachine::crash);
-        cluster.run(100);
-        cluster.history.commands.subList(kept, cluster.history.commands.size()).clear();
-        for (int i = 0; i < early.size(); i++) {
-            cluster.machines.get(i).diskIsCopy = asCopies;
-            restart(cluster.machines.get(i), early.get(i));
-        }
-        return late;
-    }
+        cluster.archive.away = false;
+        restartAll(cluster, early);
+        cluster.awaitProgress(OUTBID_FOUNDING_MILLIS);
+        cluster.run(500);
 
-    private static void assertEveryMemberCanLead(SimulatedCluster cluster) {
+        restartAll(cluster, lost);
+
         Set<SimulatedMachine> led = new HashSet<>();
         for (int turn = 0; turn < 100 && led.size() < cluster.machines.size(); turn++) {
             cluster.run(3000);
             cluster.awaitProgress(3000);
             led.add(cluster.leader());
-            cluster.leader().pause(SimulatedCluster.millis(1500));
+            cluster.leader().pause(millis(1500));
         }
         assertThat(led).hasSameSizeAs(cluster.machines);
     }
 
-    private static void restore(SimulatedMachine machine, byte[] backup) {
-        machine.diskIsCopy = true;
-        restart(machine, backup);
+    @Test
+    void aReplicasChainSeedsWhatTheLogsAndTheArchiveMissed() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        List<byte[]> early = disks(cluster);
+        cluster.archive.away = true;
+        cluster.run(2000);
+        Client leader = cluster.leader().client();
+        cluster.machines.forEach(SimulatedMachine::crash);
+        ReplicaChain chain = new ReplicaChain(leader.leadingTerm(), leader.applied(), Client.bytes(leader.state));
+
+        cluster.archive.away = false;
+        restartAll(cluster, early);
+        SimulatedMachine founder = cluster.machines.getFirst();
+        cluster.await("it asks", 1000, () -> founder.client().wantsChains);
+        cluster.run(1900);
+        founder.member().offer(chain);
+
+        cluster.awaitProgress(FOUNDING_MILLIS);
+    }
+
+    @Test
+    void aSeedKeepsItsPositionUntilALeaderAppends() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.drop = (from, to, message) -> message instanceof PeerMessage.Raft;
+        restartAll(cluster, disks(cluster));
+        cluster.await(
+                "all have joined",
+                FOUNDING_MILLIS,
+                () -> cluster.machines.stream().allMatch(SimulatedMachine::votes));
+
+        for (SimulatedMachine machine : cluster.machines) {
+            assertThat(machine.member().status().generation().number()).isEqualTo(2);
+            assertThat(machine.member().status().end().generation()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aMemberThatHasRestartedSinceItAnsweredDoesNotTakeTheSeed() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine founder = cluster.machines.getFirst();
+        SimulatedMachine answerer = cluster.machines.getLast();
+        List<Envelope> seeds = new ArrayList<>();
+        cluster.drop = (from, to, message) ->
+                to.equals(answerer) && message instanceof PeerMessage.Seed && seeds.add(cluster.lastSentBy.get(from));
+        restartAll(cluster, disks(cluster));
+        cluster.await("the seed is sent", FOUNDING_MILLIS, () -> !seeds.isEmpty());
+
+        cluster.isolate(answerer);
+        restart(answerer, answerer.disk);
+        answerer.post(() -> answerer.member().receive(founder.name(), seeds.getFirst()));
+        cluster.run(1000);
+        assertThat(answerer.votes()).isFalse();
+    }
+
+    @Test
+    void aMemberOfAReplacedGenerationLeavesItAndRejoins() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine cutOff = cluster.leader();
+        cluster.isolate(cutOff);
+        cluster.followers().forEach(machine -> restart(machine, machine.disk));
+        cluster.run(500);
+        cluster.awaitProgress(FOUNDING_MILLIS);
+
+        cluster.heal();
+        cluster.await(
+                "it runs in generation 2",
+                1000,
+                () -> cutOff.votes() && cutOff.member().status().generation().number() == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aPausedLeaderThatWasReplacedStopsForGoodWhenItResumes(int size) {
+        SimulatedCluster cluster = SimulatedCluster.started(size, 1);
+        SimulatedMachine old = cluster.leader();
+        old.pause(millis(3000));
+        SimulatedMachine twin = cluster.addTwinOf(old);
+        twin.start();
+        cluster.await("the twin votes", 2500, twin::votes);
+
+        cluster.await("the old process stops", 3500, () -> old.client().replaced);
+        cluster.awaitProgress(1000);
+        assertThat(twin.votes()).isTrue();
+        cluster.run(10);
+        old.crash();
+        assertThatThrownBy(old::start).hasCauseInstanceOf(ReplacedException.class);
+    }
+
+    @Test
+    void aMemberWhoseClockAndDiskWentBackTakesAHigherNumberAndRejoins() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine follower = cluster.followers().getFirst();
+        follower.calendarOffsetNanos = -millis(3_600_000);
+        restart(follower, new byte[0]);
+        cluster.await("it votes", 1500, follower::votes);
+        cluster.run(1000);
+        assertThat(follower.client().replaced).isFalse();
+    }
+
+    /** Only the absent member knows the others' last numbers. */
+    @Test
+    void membersRestoredFromBackupsAreNotTakenForReplacedWhenTheThirdReturns() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.allowOldDisks();
+        List<byte[]> early = disks(cluster);
+        for (int founding = 0; founding < 3; founding++) {
+            restartAll(cluster, disks(cluster));
+            cluster.awaitProgress(FOUNDING_MILLIS);
+        }
+        cluster.machines.forEach(SimulatedMachine::crash);
+        restart(cluster.machines.get(0), early.get(0));
+        restart(cluster.machines.get(1), early.get(1));
+        cluster.awaitProgress(OUTBID_FOUNDING_MILLIS);
+
+        cluster.machines.get(2).start();
+        cluster.run(2000);
+        assertThat(cluster.machines).allMatch(SimulatedMachine::votes);
+    }
+
+    private static int generationOfLeader(SimulatedCluster cluster) {
+        return Terms.generation(cluster.leader().client().leadingTerm());
+    }
+
+    private static List<byte[]> disks(SimulatedCluster cluster) {
+        return cluster.machines.stream().map(machine -> machine.disk).toList();
+    }
+
+    private static void restartAll(SimulatedCluster cluster, List<byte[]> disks) {
+        for (int i = 0; i < disks.size(); i++) {
+            restart(cluster.machines.get(i), disks.get(i));
+        }
     }
 
     /** Commits on the leader and one follower only; then the leader dies, and the follower's disk forgets. */

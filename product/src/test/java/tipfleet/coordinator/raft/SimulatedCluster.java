@@ -2,6 +2,9 @@ package tipfleet.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tipfleet.coordinator.raft.PeerMessage.Inquiry;
 import tipfleet.coordinator.raft.PeerMessage.Report;
@@ -21,13 +25,14 @@ final class SimulatedCluster {
     final History history = new History();
     final Map<SimulatedMachine, Envelope> lastSentBy = new HashMap<>();
     final Random random;
+    final SimulatedArchive archive;
     final List<SimulatedMachine> machines;
     double lossChance;
     /** The chance that a message takes up to two seconds, and so is overtaken. */
     double lateChance;
 
-    /** Plants the bug "a vote from an old disk": every inquiry is answered at once, in its peer's name, with no news. */
-    boolean skipRecovery;
+    /** Plants the bug "a vote from an old disk": every inquiry is answered at once, in its peer's name, with the asker's own log. */
+    boolean resumesFromOwnDisk;
 
     Filter drop = (from, to, message) -> false;
 
@@ -36,22 +41,24 @@ final class SimulatedCluster {
     }
 
     private final long seed;
-    private final Set<List<String>> cutLinks = new HashSet<>();
+    private final Set<List<SimulatedMachine>> cutLinks = new HashSet<>();
+    private final Map<Integer, Generation> generations = new HashMap<>();
 
     SimulatedCluster(int size, long seed) {
         this.seed = seed;
         this.random = new Random(seed);
+        this.archive = new SimulatedArchive((task, delay) -> timeline.at(timeline.now() + delay, task), random);
         List<String> seats = IntStream.range(0, size).mapToObj(i -> "c" + i).toList();
         this.machines = seats.stream()
                 .map(seat -> new SimulatedMachine(this, new Group(seat, seats)))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         work();
     }
 
     static SimulatedCluster started(int size, long seed) {
         SimulatedCluster cluster = new SimulatedCluster(size, seed);
         cluster.machines.forEach(SimulatedMachine::start);
-        cluster.awaitProgress(2000);
+        cluster.awaitProgress(3500);
         cluster.run(500);
         return cluster;
     }
@@ -85,11 +92,7 @@ final class SimulatedCluster {
         long command = history.newCommand();
         long rounds = history.roundsConfirmed;
         return await(
-                "progress",
-                limitMillis,
-                () -> !history.commands.isEmpty()
-                        && history.commands.getLast() > command
-                        && history.roundsConfirmed > rounds);
+                "progress", limitMillis, () -> history.lastCommitted > command && history.roundsConfirmed > rounds);
     }
 
     Optional<SimulatedMachine> findLeader() {
@@ -105,7 +108,7 @@ final class SimulatedCluster {
     }
 
     void cut(SimulatedMachine from, SimulatedMachine to) {
-        cutLinks.add(List.of(from.name(), to.name()));
+        cutLinks.add(List.of(from, to));
     }
 
     void isolate(SimulatedMachine machine) {
@@ -127,27 +130,59 @@ final class SimulatedCluster {
                 () -> machines.forEach(other -> other.post(() -> other.member().disconnected(victim.name()))));
     }
 
-    void transmit(String from, String to, Envelope envelope) {
-        lastSentBy.put(machine(from), envelope);
-        if (skipRecovery && envelope.message() instanceof Inquiry inquiry) {
-            MemberStatus noNews = new MemberStatus(
-                    MemberStatus.Role.FOLLOWER, 0, LogImage.Position.START, false, 0, 0, new Reach(0, false), null);
-            deliver(to, from, new Envelope(0, 0, 0, 0, new Report(inquiry.start(), noNews, null)));
-        } else if (!drop.matches(machine(from), machine(to), envelope.message())
-                && !cutLinks.contains(List.of(from, to))
-                && random.nextDouble() >= lossChance) {
-            long delay = random.nextLong(millis(1) / 5, random.nextDouble() < lateChance ? millis(2000) : millis(1));
-            timeline.at(timeline.now() + delay, () -> deliver(from, to, envelope));
+    /** A second process with the machine's name, and an empty disk. Both get what is sent to the name. */
+    SimulatedMachine addTwinOf(SimulatedMachine machine) {
+        SimulatedMachine twin = new SimulatedMachine(this, machine.group);
+        twin.disk = new byte[0];
+        machines.add(twin);
+        return twin;
+    }
+
+    /** From here on, only recorded commands are owed. Runs until all that were owed so far are recorded. */
+    void allowOldDisks() {
+        history.owesEveryCommit = false;
+        run(200);
+    }
+
+    void transmit(SimulatedMachine from, String seat, Envelope envelope) {
+        lastSentBy.put(from, envelope);
+        if (envelope.generation() != null) {
+            generations.put(envelope.generation().number(), envelope.generation());
+        }
+        for (SimulatedMachine to : machines) {
+            if (!to.name().equals(seat)) {
+                continue;
+            }
+            if (resumesFromOwnDisk && envelope.message() instanceof Inquiry inquiry) {
+                vouchForOwnDisk(to, from, envelope, inquiry.nonce());
+            } else if (!drop.matches(from, to, envelope.message())
+                    && !cutLinks.contains(List.of(from, to))
+                    && random.nextDouble() >= lossChance) {
+                long longest = random.nextDouble() < lateChance ? millis(2000) : millis(1);
+                long delay = random.nextLong(millis(1) / 5, longest);
+                timeline.at(timeline.now() + delay, () -> deliver(from, to, envelope));
+            }
         }
     }
 
-    private void deliver(String from, String to, Envelope envelope) {
-        SimulatedMachine receiver = machine(to);
-        receiver.post(() -> receiver.member().receive(from, envelope));
+    private void vouchForOwnDisk(SimulatedMachine peer, SimulatedMachine asker, Envelope question, long nonce) {
+        MemoryLogFile file = new MemoryLogFile();
+        file.content = asker.disk;
+        DurableLog log;
+        try {
+            log = DurableLog.open(file, () -> 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Generation generation = generations.get(log.generation());
+        if (generation != null) {
+            Rejoin.Copy own = new Rejoin.Copy(generation, log.term(), log.seedPosition(), log.image());
+            deliver(peer, asker, question.carrying(new Report(nonce, generation, log.term(), own)));
+        }
     }
 
-    private SimulatedMachine machine(String seat) {
-        return machines.get(Integer.parseInt(seat.substring(1)));
+    private void deliver(SimulatedMachine from, SimulatedMachine to, Envelope envelope) {
+        to.post(() -> to.member().receive(from.name(), envelope));
     }
 
     private void work() {

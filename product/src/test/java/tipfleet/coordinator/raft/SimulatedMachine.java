@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.Random;
-import java.util.function.Function;
 
 /**
  * One seat's machine: a disk that outlives crashes, and a process with two threads.
@@ -18,7 +17,7 @@ import java.util.function.Function;
 final class SimulatedMachine {
     final Group group;
     byte[] disk = new byte[0];
-    boolean diskIsCopy;
+    long calendarOffsetNanos;
     boolean diskFull;
     boolean diskUnreadable;
     long syncNanos = SimulatedCluster.millis(1);
@@ -61,6 +60,13 @@ final class SimulatedMachine {
         return isUp() && member().status().role().votes() && process.logThread.busyUntil <= timeline.now();
     }
 
+    /** A seed is not enough to mend a disk that went back, since its founding may never get a quorum. */
+    boolean holdsALeadersLog() {
+        return votes()
+                && member().status().end().generation()
+                        == member().status().generation().number();
+    }
+
     void start() {
         if (process == null) {
             process = new Life();
@@ -93,7 +99,7 @@ final class SimulatedMachine {
     private final class Life implements LogFile {
         final SimulatedThread logThread = new SimulatedThread();
         final SimulatedThread quickThread = new SimulatedThread();
-        final Client client = new Client(cluster.history, this::later);
+        final Client client = new Client(cluster.history, this::later, this::generation);
         final RaftMember member;
         SimulatedThread running = quickThread;
         long pausedUntil;
@@ -101,13 +107,14 @@ final class SimulatedMachine {
         Life() {
             RaftMember.Host host = new RaftMember.Host(
                     this,
+                    cluster.archive,
                     logThread,
                     quickThread,
-                    (peer, envelope) -> later(() -> cluster.transmit(name(), peer, envelope)),
+                    (peer, envelope) -> later(() -> cluster.transmit(SimulatedMachine.this, peer, envelope)),
                     new Random(cluster.random.nextLong()),
-                    () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(timeline.now()));
+                    () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(timeline.now() + calendarOffsetNanos));
             try {
-                member = new RaftMember(group, host, client);
+                member = new RaftMember(group, host, client, client);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -130,18 +137,13 @@ final class SimulatedMachine {
         }
 
         @Override
-        public void replace(Function<String, byte[]> content) throws IOException {
+        public void replace(byte[] bytes) throws IOException {
             requireRoom();
-            byte[] bytes = content.apply("seal");
-            sync(() -> {
-                disk = bytes;
-                diskIsCopy = false;
-            });
+            sync(() -> disk = bytes);
         }
 
-        @Override
-        public boolean isCopy(String seal) {
-            return diskIsCopy;
+        private int generation() {
+            return member.status().generation().number();
         }
 
         private void requireRoom() throws IOException {

@@ -3,6 +3,7 @@ package tipfleet.ingest.feed;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -33,7 +34,7 @@ import tipfleet.runtime.os.Resources;
 final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoCloseable {
     static final int FORK_WINDOW = 2;
     static final int MAX_AHEAD = 4;
-    static final long HANDOVER_NANOS = 200_000_000;
+    static final long START_NANOS = 200_000_000;
 
     final Seats seats;
     volatile boolean replicaKnowsHistory = true;
@@ -49,7 +50,6 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     private Link<ForFeed> feed;
     private long term = 1;
     private int subscriptions;
-    private FromFeed.Subscribe subscription;
 
     FakeCoordinator(Network network) {
         resources.add(() -> Transport.stop(loop));
@@ -88,10 +88,6 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         feed.close();
     }
 
-    synchronized FromFeed.Subscribe lastSubscription() {
-        return subscription;
-    }
-
     synchronized int subscriptions() {
         return subscriptions;
     }
@@ -105,11 +101,10 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     @Override
     public synchronized void received(Link<ForFeed> link, FromFeed message) {
         switch (message) {
-            case FromFeed.Subscribe subscribe -> {
-                subscription = subscribe;
+            case FromFeed.Subscribe _ -> {
                 subscriptions++;
                 send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
-                send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), 0));
+                send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), chain.epoch()));
             }
             case FromFeed.Register _ when !hasQuorum -> {}
             case FromFeed.Register(BlockInfo block, Placement placement) -> {
@@ -147,11 +142,13 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     }
 
     private void apply(ChainEvent event) {
-        send(new ToFeed.ChainChanged(
-                term,
-                new ChainUpdate.Events(chain.version(), List.of(event)),
-                event instanceof ChainEvent.TipMoved ? HANDOVER_NANOS : 0));
+        send(new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of(event)), chain.epoch()));
         chain = chain.apply(event);
+        if (event instanceof ChainEvent.TipMoved) {
+            ToFeed started =
+                    new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of()), chain.epoch());
+            loop.schedule(() -> send(started), START_NANOS, TimeUnit.NANOSECONDS);
+        }
     }
 
     /** Always through the loop's queue: what the loop sent directly could overtake what the test's thread had sent. */

@@ -6,30 +6,38 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.RosterEntry;
 
 class ReplicatedStateTest {
+    private static final Endpoint PORT = new Endpoint("localhost", 1);
+    private static final ReplicaAddresses ADDRESSES = new ReplicaAddresses(PORT, PORT, PORT);
+
     private final ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
     private final GrowingChain blocks = new GrowingChain(1);
     private final BlockInfo first = blocks.block(0, new Hash(0, 0, 0, 0));
 
     @BeforeEach
     void beginTerm() {
-        state.apply(new Command.BeginTerm(1, 0));
+        state.apply(new Command.BeginTerm(1));
         register(first);
     }
 
     @Test
     void entriesOfADeposedLeaderDoNothing() {
         Command move = moveTip(first);
-        state.apply(new Command.BeginTerm(2, 0));
+        state.apply(new Command.BeginTerm(2));
 
-        assertThat(List.of(new Command.BeginTerm(1, 0), move, roster(ReplicaState.SERVING, 0, 1)))
+        assertThat(List.of(
+                        new Command.BeginTerm(1), move, new Command.StartTip(1, 0), roster(ReplicaState.SERVING, 0, 1)))
                 .allMatch(command -> state.apply(command) instanceof Outcome.Ignored);
     }
 
@@ -59,18 +67,45 @@ class ReplicatedStateTest {
     }
 
     @Test
-    void restoredCopyForgetsTheSameGoneReplicas() {
-        state.apply(roster(ReplicaState.SERVING, 0, 2));
-        state.apply(roster(ReplicaState.GONE, 2, ReplicatedState.MAX_GONE + 2));
-        state.apply(new Command.Drain("replica-2", true));
+    void pollsAreToldOfAChoiceOnlyOnceItHasStarted() {
+        state.apply(new Command.StartTip(1, 0));
+        state.apply(moveTip(first));
+        assertThat(state.started().exists()).isFalse();
+        assertThat(state.apply(new Command.StartTip(1, 0))).isEqualTo(new Outcome.Ignored());
+
+        state.apply(new Command.StartTip(1, 1));
+
+        assertThat(state.started()).isEqualTo(new TipId(0, 1, first.height(), first.hash()));
+        assertThat(state.isStarted()).isTrue();
+    }
+
+    @Test
+    void aNewGenerationMustStartItsSeedsLastChoiceAndReusesNoOrder() {
+        state.apply(moveTip(first));
+        state.apply(new Command.StartTip(1, 1));
+        long term = Terms.of(1, 1);
+
+        state.apply(new Command.BeginTerm(term));
+        assertThat(state.isStarted()).isFalse();
+        state.apply(new Command.StartTip(term, 1));
+        register(blocks.childOf(first));
+
+        assertThat(state.started()).isEqualTo(new TipId(1, 1, first.height(), first.hash()));
+        assertThat(state.chain().headOrder()).isGreaterThan(Terms.of(1, 0));
+        assertThat(state.chain().lastFork()).isEqualTo(Terms.of(1, 0));
+    }
+
+    @Test
+    void aDrainOutlastsTheNameAndCanStillBeUndone() {
+        state.apply(roster(ReplicaState.GONE, 0, 1));
+        state.apply(new Command.Drain("replica-0", true));
+        state.apply(new Command.ChangeRoster(1, List.of(), List.of("replica-0")));
         ReplicatedState restored = new ReplicatedState(state.snapshot());
 
-        List.of(state, restored).forEach(copy -> copy.apply(roster(ReplicaState.GONE, 0, 1)));
-
-        assertThat(restored.snapshot()).isEqualTo(state.snapshot());
-        assertThat(state.roster()).hasSize(ReplicatedState.MAX_GONE + 1);
-        assertThat(state.entry("replica-2")).isNull();
-        assertThat(state.isDrained("replica-2")).isFalse();
+        assertThat(restored.roster().entries()).isEmpty();
+        assertThat(restored.isDrained("replica-0")).isTrue();
+        assertThat(restored.apply(new Command.Drain("replica-0", false))).isEqualTo(new Outcome.Applied());
+        assertThat(restored.apply(new Command.Drain("replica-0", true))).isEqualTo(new Outcome.Ignored());
     }
 
     private Outcome register(BlockInfo block) {
@@ -78,15 +113,15 @@ class ReplicatedStateTest {
     }
 
     private Command moveTip(BlockInfo block) {
-        return new Command.MoveTip(1, state.chain().lastFork(), state.chain().moveTip(block.hash(), 1, 0), 0);
+        return new Command.ChooseTip(1, state.chain().lastFork(), state.chain().moveTip(block.hash(), 1, 0));
     }
 
     private static Command roster(ReplicaState replicaState, int from, int to) {
         return new Command.ChangeRoster(
                 1,
                 IntStream.range(from, to)
-                        .mapToObj(i -> new RosterEntry("replica-" + i, i, ReadMode.LEASE, replicaState))
-                        .map(entry -> new Command.RosterChange(entry, 0))
-                        .toList());
+                        .mapToObj(i -> new RosterEntry("replica-" + i, i, replicaState, ADDRESSES, 0))
+                        .toList(),
+                List.of());
     }
 }

@@ -130,7 +130,7 @@ class ImportPlanTest {
     }
 
     @Test
-    void onlyFetchingRunsAheadOfTheStoredChain() {
+    void nothingIsMergedAheadOfTheStoredChain() {
         BlockInfo first = chain.serve(chain.add(null));
         Chain stored = chain.get();
         BlockInfo second = chain.add(first);
@@ -144,7 +144,8 @@ class ImportPlanTest {
                 ImportPlan.Limits.DEFAULT);
 
         assertThat(plan.fetch()).containsExactly(head);
-        assertThat(plan.holdings().newest()).isEqualTo(chain.get().tipOrder());
+        assertThat(plan.holdings().newest())
+                .isEqualTo(chain.get().find(next.hash()).order());
         assertThat(plan.unapplied()).hasSize(1);
         assertThat(plan.applicable()).isEmpty();
     }

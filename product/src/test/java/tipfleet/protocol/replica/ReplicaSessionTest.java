@@ -6,228 +6,273 @@ import static tipfleet.protocol.Timing.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.ReadMode;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.GrowingChain;
-import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToCoordinator.Renewal;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation.Refusal;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.Roster;
 
 /** The session against a scripted leader, whose clock is an hour ahead. */
 class ReplicaSessionTest implements SessionEffects {
     private static final long AHEAD = 3_600 * SECOND;
 
-    private final List<Renewal> renewals = new ArrayList<>();
+    private final List<ToCoordinator> sent = new ArrayList<>();
     private final List<Confirmation> decisions = new ArrayList<>();
-    private final List<Chain> chains = new ArrayList<>();
-    private GrowingChain chain = new GrowingChain(16);
+    private final List<StampedChain> copies = new ArrayList<>();
+    private final List<Tip> lostTips = new ArrayList<>();
+    private final GrowingChain chain = new GrowingChain(16);
+    private final Tip first = chooseNext();
+
     private ReplicaSession session;
-    private ReadPermit permit;
-    private long storedEpoch;
+    private Standing standing = Standing.AT_START;
+    private long servedEpoch = 1;
     private long now = SECOND;
     private long sequence;
 
+    @BeforeEach
+    void start() {
+        start(StampedChain.EMPTY);
+    }
+
     @Test
     void leaseIsCountedFromTheSendingOfTheRenewal() {
-        start(ReadMode.LEASE, 0);
         long sentAt = now;
-
         now += 500 * MILLISECOND;
-        grant(1, renewals.getLast());
+        grant(1);
 
-        assertThat(permit.untilNanos()).isEqualTo(sentAt + Timing.atLeast(Timing.LEASE));
-        assertThat(storedEpoch).isEqualTo(1);
+        assertThat(standing.leaseEnd()).isEqualTo(sentAt + Timing.LEASE).isLessThan(sentAt + 2 * SECOND);
+        assertThat(copies).containsExactly(new StampedChain(1, chain.get()));
     }
 
     @Test
-    void readIsConfirmedOnlyByARenewalSentAfterIt() {
-        start(ReadMode.CONFIRM, 0);
-        grant(1, renewals.getLast());
-        session.confirm(decisions::add, now);
-        Renewal inFlight = renewals.getLast();
+    void aGrantThatWaitedOutAPauseGivesNoLease() {
+        now += 60 * SECOND;
+        grant(1);
 
-        session.confirm(decisions::add, now);
-        session.confirm(decisions::add, now);
-        grant(1, inFlight);
+        read(first);
 
-        assertThat(decisions).hasSize(1);
-        grant(1, renewals.getLast());
-        assertThat(decisions)
-                .hasSize(3)
-                .containsOnly(new Confirmation.Confirmed(chain.get().tip()));
-        assertThat(renewals.getLast().number()).isEqualTo(inFlight.number() + 1);
-        assertThat(permit).isNull();
-    }
-
-    @Test
-    void slowLeaderCostsAReadOneRoundTripAndNotTwo() {
-        start(ReadMode.CONFIRM, 0);
-        grant(1, renewals.getLast());
-        session.confirm(decisions::add, now);
-        session.confirm(decisions::add, now);
-        int sent = renewals.size();
-
-        runFor(60 * MILLISECOND);
-
-        assertThat(renewals).hasSize(sent + 1);
-    }
-
-    @Test
-    void unansweredReadIsRefusedInTimeAndLaterOnesAtOnce() {
-        start(ReadMode.CONFIRM, 0);
-        grant(1, renewals.getLast());
-
-        session.confirm(decisions::add, now);
-        runFor(WaitingReads.MAX_WAIT);
         assertThat(decisions).containsExactly(Refusal.CUT_OFF);
-
-        runFor(SECOND);
-        session.confirm(decisions::add, now);
-        assertThat(decisions).containsExactly(Refusal.CUT_OFF, Refusal.CUT_OFF);
     }
 
     @Test
-    void coordinatorThatLostEpochsIsRefusedUntilTheOperatorResetsTheGuard() {
-        start(ReadMode.LEASE, 5);
-        assertThat(renewals.getLast().hello().memory().newerChain().epoch()).isEqualTo(5);
-        grant(1, renewals.getLast());
-        session.confirm(decisions::add, now);
+    void aProvedTipIsRefusedOnceTheLeaseHasEnded() {
+        grant(1);
+        runFor(Timing.LEASE - 1);
+        read(first);
+        runFor(1);
+        read(first);
+
+        assertThat(decisions).containsExactly(new Confirmation.Confirmed(first), Refusal.CUT_OFF);
+    }
+
+    @Test
+    void aFailedPollAndAnEmptyLedgerAreRefusedAsSuch() {
+        grant(1);
+
+        session.confirm(new PollResult(1, null), decisions::add, now);
+        session.confirm(new PollResult(2, TipId.of(1, null)), decisions::add, now);
+
+        assertThat(decisions).containsExactly(Refusal.CUT_OFF, Refusal.NO_TIP);
+        assertThat(standing.isReady(now)).isFalse();
+    }
+
+    @Test
+    void theLastTipIsKeptUntilASecondAfterTheNextIsProved() {
+        grant(1);
+        Tip second = chooseNext();
+        holdAll();
+        keepRenewingFor(5 * SECOND);
+        assertThat(standing.tips()).containsExactly(first, second);
+
+        servedEpoch = 2;
+        keepRenewingFor(900 * MILLISECOND);
+        read(first);
+        keepRenewingFor(300 * MILLISECOND);
+        read(first);
+
+        assertThat(decisions).containsExactly(new Confirmation.Confirmed(first), Refusal.UNKNOWN_TIP);
+        assertThat(standing.tips()).containsExactly(second);
+    }
+
+    @Test
+    void aBurstOfTipsPinsABoundedNumberOfSnapshots() {
+        for (int i = 0; i < 100; i++) {
+            servedEpoch = chooseNext().epoch() - 1;
+            holdAll();
+            grant(1);
+        }
+
+        assertThat(standing.tips()).hasSize(16).endsWith(chain.get().tip());
+    }
+
+    @Test
+    void aReadOfATipThatIsProvedBeforeItsNewsArrivesWaitsForTheNewsButNotForLong() {
+        grant(1);
+        Tip second = chooseNext();
+        holdAll();
+        read(second);
+        assertThat(decisions).isEmpty();
+        grant(1);
+        read(chooseNext());
+        runFor(WaitingReads.MAX_WAIT);
+
+        assertThat(decisions).containsExactly(new Confirmation.Confirmed(second), Refusal.CATCHING_UP);
+    }
+
+    @Test
+    void aReplicaThatJoinsAfterAChoiceIsNotReadyUntilThatTipIsServed() {
+        chooseNext();
+        holdAll();
+        grant(1);
+        assertThat(standing.isReady(now)).isFalse();
+
+        servedEpoch = 2;
+        grant(1);
+
+        assertThat(standing.isReady(now)).isTrue();
+    }
+
+    @Test
+    void aStoredChainIsOfferedOnlyToAFounderThatHasAnOlderOne() {
+        StampedChain stored = new StampedChain(5, chain.get());
+        start(stored);
+
+        receive(new ToReplica.ChainWanted(5, chain.get().version()));
+        receive(new ToReplica.ChainWanted(6, 0));
+        assertThat(sent).noneMatch(ToCoordinator.ChainOffer.class::isInstance);
+        receive(new ToReplica.ChainWanted(4, 1_000));
+
+        assertThat(sent).last().isEqualTo(new ToCoordinator.ChainOffer(stored));
+    }
+
+    @Test
+    void aGenerationThatLacksAKnownTipIsFollowedAndReported() {
+        GrowingChain further = new GrowingChain(16);
+        further.serve(further.add(further.serve(further.add(null))));
+        start(new StampedChain(1, further.get()));
+
+        grant(1);
+        read(first);
         runFor(Timing.RENEWAL_INTERVAL);
 
-        assertThat(decisions).containsExactly(Refusal.EPOCH_REGRESSED);
-        assertThat(chains).as("a chain that would discard served blocks").isEmpty();
-        assertThat(renewals.getLast().holdings()).isNull();
-        assertThat(renewals.getLast().trouble()).contains("epoch 5");
+        assertThat(decisions).containsExactly(new Confirmation.Confirmed(first));
+        assertThat(lostTips).containsExactly(further.get().tip());
+        assertThat(lastRenewal().trouble()).contains("lost");
+    }
 
-        start(ReadMode.LEASE, 0);
-        grant(1, renewals.getLast());
-        assertThat(permit.covers(now)).isTrue();
+    @Test
+    void aGenerationThatHasGoneOnFromTheKnownTipRaisesNoAlarm() {
+        start(new StampedChain(1, chain.get()));
+        IntStream.range(0, 200).forEach(_ -> chooseNext());
+
+        grant(1);
+
+        assertThat(lostTips).isEmpty();
     }
 
     @Test
     void lowerTermIsHeededOnlyLongAfterTheHigherOneFellSilent() {
-        start(ReadMode.LEASE, 0);
         announce(7);
-
         announce(1);
-        assertThat(renewals.getLast().term()).isEqualTo(7);
+        assertThat(lastRenewal().term()).isEqualTo(7);
 
         runFor(4 * SECOND);
         announce(1);
-        assertThat(renewals.getLast().term()).isEqualTo(1);
-    }
-
-    @Test
-    void aGrantThatWaitedOutAPauseDoesNotVouchForTheNextLeader() {
-        start(ReadMode.LEASE, 0);
-        grant(1, renewals.getLast());
-        announce(2);
-        assertThat(renewals.getLast().hello().memory().inContact()).isTrue();
-
-        Renewal beforePause = renewals.getLast();
-        now += 60 * SECOND;
-        grant(2, beforePause);
-        announce(3);
-
-        assertThat(renewals.getLast().hello().memory().inContact()).isFalse();
-    }
-
-    @Test
-    void aTipOfALostHistoryIsNotTakenForTheOutgoingOne() {
-        start(ReadMode.LEASE, 0);
-        chain.serve(chain.add(chain.get().tip().block()));
-        session.holdingsChanged(new Holdings(0, 3, List.of(3L), true, 0), now);
-        grant(1, renewals.getLast());
-        assertThat(permit.tip().epoch()).isEqualTo(2);
-
-        // The same ledger, of which the restored coordinator makes a later block its second tip.
-        chain = new GrowingChain(16);
-        BlockInfo second = chain.serve(chain.add(chain.serve(chain.add(null)), 2));
-        chain.serve(chain.add(second));
-        runFor(5 * SECOND);
-        session.holdingsChanged(new Holdings(0, 6, List.of(6L), true, 0), now);
-        announce(2);
-        grant(2, renewals.getLast(), now + AHEAD + 100 * MILLISECOND);
-
-        assertThat(permit.tip()).isEqualTo(chain.get().tip());
-        assertThat(permit.covers(now)).isFalse();
+        assertThat(lastRenewal().term()).isEqualTo(1);
     }
 
     @Test
     void aNameThatHasBeenFreedIsNotBlamedWhileTheLeaderGrantsNothing() {
-        start(ReadMode.LEASE, 0);
         receive(new ToReplica.NameInUse(1));
-        session.confirm(decisions::add, now);
-
+        read(first);
         announce(1);
-        session.confirm(decisions::add, now);
+        read(first);
 
         assertThat(decisions).containsExactly(Refusal.NAME_IN_USE, Refusal.CUT_OFF);
     }
 
     @Test
-    void damagedStoreEndsTheLeaseAtOnce() {
-        start(ReadMode.LEASE, 0);
-        grant(1, renewals.getLast());
+    void damagedStoreEndsServingAtOnce() {
+        grant(1);
 
         session.holdingsChanged(null, now);
 
-        assertThat(permit).isNull();
-        assertThat(renewals.getLast().holdings()).isNull();
+        assertThat(standing.refusal()).isEqualTo(Refusal.CATCHING_UP);
+        assertThat(standing.tips()).isEmpty();
+        assertThat(lastRenewal().holdings()).isNull();
     }
 
-    private void start(ReadMode mode, long highestEpoch) {
-        if (chain.get().tip() == null) {
-            chain.serve(chain.add(null));
-        }
+    private void start(StampedChain stored) {
         Endpoint endpoint = new Endpoint("localhost", 1);
-        GrowingChain heard = new GrowingChain(16);
-        for (var block = heard.add(null); heard.get().epoch() < highestEpoch; block = heard.add(block)) {
-            heard.serve(block);
-        }
-        session = new ReplicaSession(new Peer("replica-0", endpoint, endpoint), 1, mode, heard.get(), this);
-        session.holdingsChanged(new Holdings(0, 1, List.of(1L), true, 0), now);
+        session = new ReplicaSession("replica-0", new ReplicaAddresses(endpoint, endpoint, endpoint), 1, stored, this);
+        holdAll();
         announce(1);
     }
 
+    private Tip chooseNext() {
+        Tip tip = chain.get().tip();
+        chain.serve(chain.add(tip == null ? null : tip.block()));
+        return chain.get().tip();
+    }
+
+    private void holdAll() {
+        List<Long> orders = chain.get().blocks().stream().map(Registered::order).toList();
+        session.holdingsChanged(new Holdings(0, orders.getLast(), orders, true, 0), now);
+    }
+
+    private void read(Tip tip) {
+        session.confirm(new PollResult(1, TipId.of(1, tip)), decisions::add, now);
+    }
+
     private void announce(long term) {
-        receive(new ToReplica.Announce(
-                term, now + AHEAD, chain.get().epoch(), chain.get().headOrder()));
+        receive(new ToReplica.Announce(term, now + AHEAD));
     }
 
-    private void grant(long term, Renewal renewal) {
-        grant(term, renewal, Timing.LONG_AGO);
-    }
-
-    /** Answers a renewal that reached the leader in no time. */
-    private void grant(long term, Renewal renewal, long handoverAt) {
-        long arrivedAt = renewal.sentAt() + AHEAD;
+    /** Answers the last renewal, which reached the leader in no time. */
+    private void grant(long term) {
+        Renewal renewal = lastRenewal();
         receive(new ToReplica.Grant(
                 term,
                 ++sequence,
-                arrivedAt,
-                new ToReplica.Receipt(renewal.number(), renewal.sentAt(), arrivedAt),
+                renewal.sentAt() + AHEAD,
+                new ToReplica.Receipt(renewal.number(), renewal.sentAt()),
                 ReplicaState.SERVING,
-                chain.get().epoch(),
-                handoverAt,
-                handoverAt > arrivedAt,
-                arrivedAt + Timing.LEASE,
+                servedEpoch,
+                false,
                 false,
                 chain.get().version(),
-                new ChainUpdate.Copy(chain.get())));
+                new ChainUpdate.Copy(chain.get()),
+                null));
+    }
+
+    private Renewal lastRenewal() {
+        return (Renewal) sent.getLast();
     }
 
     private void receive(ToReplica message) {
-        session.receive(renewal -> renewals.add((Renewal) renewal), message, now);
+        session.receive(sent::add, message, now);
+    }
+
+    private void keepRenewingFor(long nanos) {
+        for (long end = now + nanos; now < end; runFor(100 * MILLISECOND)) {
+            grant(1);
+        }
     }
 
     private void runFor(long nanos) {
@@ -240,30 +285,25 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     @Override
-    public void chainChanged(Chain changed) {
-        chains.add(changed);
+    public void chainChanged(StampedChain copy) {
+        copies.add(copy);
     }
 
     @Override
-    public void permitChanged(ReadPermit changed) {
-        permit = changed;
+    public void standingChanged(Standing changed) {
+        standing = changed;
     }
 
     @Override
-    public void remember(Chain newest) {
-        storedEpoch = newest.epoch();
-    }
-
-    @Override
-    public boolean hasFile(BlockInfo block) {
-        return true;
+    public void tipWasLost(Tip tip) {
+        lostTips.add(tip);
     }
 
     @Override
     public void sourcesChanged(Sources sources) {}
 
     @Override
-    public void standingChanged(ReplicaState state, Refusal refusal) {}
+    public void rosterChanged(Roster roster) {}
 
     @Override
     public void left() {}

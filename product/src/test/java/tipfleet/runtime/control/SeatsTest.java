@@ -62,6 +62,6 @@ class SeatsTest {
 
         assertThat(forwards.moves()).isEqualTo(backwards.moves()).containsExactly(moves.get(2));
         assertThat(forwards.learn(moves)).isFalse();
-        assertThat(forwards.movedFrom("a", Endpoint.parse("one.example:7100"))).isTrue();
+        assertThat(forwards.endpoint("a")).isEqualTo(moves.get(2).endpoint());
     }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.RandomBlocks;
@@ -45,7 +46,7 @@ class ChainFileTest {
         Chain stored =
                 open(Path.of("product/src/test/resources/release-0.1.0/chain")).stored();
 
-        assertThat(stored.tip()).hasToString("Tip[epoch=376, block=361:0xe6f14bb4, finalHeight=345]");
+        assertThat(stored.tip()).asString().startsWith("Tip[epoch=376, block=361:0xe6f14bb4, finalHeight=345");
         assertThat(stored.tipBranch()).hasSize(16);
         assertThat(stored.recentSettled()).hasSize(64);
     }
@@ -55,7 +56,7 @@ class ChainFileTest {
         Path file = data.resolve("missing/chain");
         chain.add(null);
         ChainFile chainFile = open(file);
-        chainFile.store(chain.get());
+        chainFile.store(new StampedChain(7, chain.get()));
         await().atMost(Duration.ofMinutes(1)).until(() -> chainFile.trouble() != null);
         assertThat(chainFile.stored()).isEqualTo(Chain.EMPTY);
 
@@ -63,7 +64,7 @@ class ChainFileTest {
 
         awaitStored(chainFile, chain.get());
         assertThat(chainFile.trouble()).isNull();
-        assertThat(open(file).stored()).isEqualTo(chain.get());
+        assertThat(open(file).storedCopy()).isEqualTo(new StampedChain(7, chain.get()));
     }
 
     @Test
@@ -77,7 +78,7 @@ class ChainFileTest {
         ChainFile chainFile = open(data.resolve("chain"));
 
         for (Chain next : new Chain[] {chain.get(), anotherWay.get()}) {
-            chainFile.store(next);
+            chainFile.store(new StampedChain(7, next));
             awaitStored(chainFile, next);
         }
         store.discard(served.hash());

@@ -6,45 +6,104 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
-import tipfleet.protocol.replica.ReadPermit;
+import tipfleet.protocol.replica.Standing;
+import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
 
-class GateTest {
+class GateTest implements Gate.Confirmer {
+    private final RandomBlocks blocks = new RandomBlocks(1, 8, 100);
+    private final Block first = blocks.block(10, Stores.ORIGIN, 5);
+    private final List<Admission> admissions = new ArrayList<>();
+
+    private BlockStore store;
+    private Gate gate;
+    private Tip outgoing;
+    private Tip chosen;
+    private Confirmation polled;
+
+    @BeforeEach
+    void storeThreeBlocks(@TempDir Path data) throws IOException {
+        store = Stores.open(data);
+        Stores.add(store, first);
+        outgoing = new Tip(1, Stores.add(store, blocks.block(11, first.header().hash(), 5)), 9);
+        chosen = new Tip(2, Stores.add(store, blocks.block(12, outgoing.block().hash(), 5)), 10);
+        gate = new Gate(store, this);
+    }
+
+    @AfterEach
+    void close() {
+        admissions.stream().filter(Admitted.class::isInstance).forEach(admitted -> ((Admitted) admitted).close());
+        gate.standingChanged(Standing.AT_START);
+        store.close();
+    }
+
     @Test
-    void theOutgoingTipIsServedUntilTheHandoverAlthoughMergingHasBegun(@TempDir Path data) throws IOException {
-        RandomBlocks blocks = new RandomBlocks(1, 8, 100);
-        Block first = blocks.block(10, Stores.ORIGIN, 5);
-        try (BlockStore store = Stores.open(data)) {
-            Stores.add(store, first);
-            Tip outgoing =
-                    new Tip(1, Stores.add(store, blocks.block(11, first.header().hash(), 5)), 9);
-            Gate gate = new Gate(store, callback -> callback.accept(new Confirmation.Confirmed(outgoing)));
-            gate.permitChanged(new ReadPermit(outgoing, Timing.LONG_AGO, Timing.NEVER));
+    void theOutgoingTipIsServedUntilItIsDroppedAlthoughMergingHasBegun() throws IOException {
+        serve(Timing.NEVER, outgoing);
+        serve(Timing.NEVER, outgoing, chosen);
+        Stores.addAndSettle(store, first, false);
+        assertThat(store.pin(outgoing.block().hash(), outgoing.finalHeight())).isNull();
 
-            gate.epochCommitted(2);
-            Stores.addAndSettle(store, first, false);
-            assertThat(store.pin(outgoing.block().hash(), outgoing.finalHeight()))
-                    .isNull();
-            gate.permitChanged(new ReadPermit(outgoing, Timing.LONG_AGO, Timing.NEVER - 1));
+        polled = new Confirmation.Confirmed(outgoing);
+        gate.admit(admissions::add);
+        admissions.add(named(outgoing));
+        admissions.add(named(chosen));
+        serve(Timing.NEVER, chosen);
 
-            List<Admission> admissions = new ArrayList<>();
-            admissions.add(gate.tryAdmit());
-            gate.admit(admissions::add);
-            assertThat(admissions).hasSize(2).hasOnlyElementsOfType(Admitted.class);
+        assertThat(admissions)
+                .extracting(admitted -> ((Admitted) admitted).tip())
+                .containsExactly(outgoing, outgoing, chosen);
+        assertThat(named(outgoing)).isNull();
+    }
 
-            admissions.forEach(admission -> ((Admitted) admission).close());
-            gate.permitChanged(null);
-            gate.releaseLatest();
-        }
+    @Test
+    void aNamedBlockIsRefusedOnceTheLeaseHasEndedEvenIfTheControlLoopIsStuck() {
+        serve(MonotonicClock.nanos(), outgoing);
+
+        gate.admit(admissions::add);
+
+        assertThat(named(outgoing)).isNull();
+        assertThat(gate.ready()).isFalse();
+        assertThat(admissions).extracting("code").containsExactly("coordinator_unreachable");
+    }
+
+    @Test
+    void aBlockIsNotTakenForAnotherOfItsEpoch() {
+        serve(Timing.NEVER, outgoing);
+
+        assertThat(gate.tryAdmit(outgoing.epoch(), chosen.block().hash())).isNull();
+    }
+
+    private Admitted named(Tip tip) {
+        return gate.tryAdmit(tip.epoch(), tip.block().hash());
+    }
+
+    private void serve(long leaseEnd, Tip... tips) {
+        gate.standingChanged(new Standing(ReplicaState.SERVING, null, leaseEnd, List.of(tips), 2, 1, false));
+    }
+
+    @Override
+    public void confirm(Consumer<Confirmation> callback) {
+        callback.accept(polled);
+    }
+
+    @Override
+    public void confirm(long epoch, Hash block, Consumer<Confirmation> callback) {
+        throw new AssertionError("no test waits for a named block");
     }
 }

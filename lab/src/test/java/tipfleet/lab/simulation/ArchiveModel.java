@@ -1,0 +1,47 @@
+package tipfleet.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The archive's records, which may be slow, or late for as long as it is away. */
+final class ArchiveModel {
+    private final Scheduler scheduler;
+    private final List<Runnable> delayed = new ArrayList<>();
+    private int outages;
+    private int recordedEntries;
+
+    /** The longest that a write takes. */
+    double slowestMillis = 8;
+
+    ArchiveModel(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Stores the state after this many entries of the log. */
+    void record(int entries, Runnable written) {
+        scheduler.after(scheduler.millis(2, slowestMillis), () -> {
+            if (outages > 0) {
+                delayed.add(() -> record(entries, written));
+            } else {
+                recordedEntries = Math.max(recordedEntries, entries);
+                written.run();
+            }
+        });
+    }
+
+    /** How much of the log the newest record covers. */
+    int recordedEntries() {
+        return recordedEntries;
+    }
+
+    /** Returns the cure. */
+    Runnable goAway() {
+        outages++;
+        return () -> {
+            outages--;
+            List<Runnable> retries = List.copyOf(delayed);
+            delayed.clear();
+            retries.forEach(Runnable::run);
+        };
+    }
+}

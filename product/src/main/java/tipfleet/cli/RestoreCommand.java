@@ -1,0 +1,51 @@
+package tipfleet.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tipfleet.runtime.control.AdminClient;
+import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.os.SetupException;
+
+@Command(
+        name = "restore",
+        description = "Bring back a coordinator that has lost all its disks, from the archive. First start most of its"
+                + " nodes on empty folders, with the fleet's --archive and without --create. If any node still has a"
+                + " log, even an old one, they recover by themselves.")
+final class RestoreCommand implements Callable<Integer> {
+    /** Time for a founding to begin again, as it does when the archive has higher numbers than the nodes knew. */
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
+
+    @Mixin
+    private AdminOptions fleet;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        fleet.run(RestoreCommand::restore);
+        return 0;
+    }
+
+    private static void restore(AdminClient admin) throws IOException, InterruptedException {
+        FleetView view = admin.fleet();
+        if (view.leader() != null) {
+            System.out.println("Nothing to restore: " + view.leader() + " leads the coordinator.");
+            return;
+        }
+        admin.restore();
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        for (; view.leader() == null; view = admin.fleet()) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new SetupException("the coordinator has no leader yet, and goes on trying for a minute. "
+                        + view.source() + " says: "
+                        + view.alarms().stream().map(FleetView.Alarm::message).collect(Collectors.joining("; ")));
+            }
+            Thread.sleep(LOOK_INTERVAL);
+        }
+        System.out.println("Restored. " + view.leader() + " leads; `tipfleet status` shows the tip.");
+    }
+}

@@ -1,0 +1,148 @@
+package tipfleet.coordinator.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.Checkpoint;
+import tipfleet.coordinator.raft.Generation;
+import tipfleet.coordinator.raft.LogPosition;
+import tipfleet.coordinator.raft.RecoveryArchive;
+import tipfleet.runtime.net.Codec;
+import tipfleet.runtime.os.Frames;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StoredObject;
+
+/**
+ * Claims and records as objects in the archive. Safe for any thread.
+ *
+ * <p>A claim is its key alone. A record is two checksummed frames, the format's name and a {@link Checkpoint}, under a
+ * key made from its position. With one key for all, a late write of an old record would hide a newer one.
+ */
+public final class ArchiveRecords implements RecoveryArchive {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveRecords.class);
+    private static final byte[] RECORD_FORMAT = "tipfleet record, version 1".getBytes(UTF_8);
+    private static final byte[] CLAIM_FORMAT = "tipfleet claim, version 1".getBytes(UTF_8);
+    private static final Codec<Checkpoint> CODEC = new Codec<>(Checkpoint.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** Only the newest is ever read. The rest are for an operator who finds it damaged. */
+    static final int RECORDS_KEPT = 128;
+
+    static final int WRITES_BETWEEN_COLLECTIONS = 64;
+    private static final int LONGEST_LISTING = 1000;
+
+    private final ObjectStore archive;
+    private final Executor blocking;
+    private final AtomicLong writes = new AtomicLong();
+    private final AtomicBoolean collecting = new AtomicBoolean();
+
+    /** @param blocking runs each call to the archive, without making one wait for another */
+    public ArchiveRecords(ObjectStore archive, Executor blocking) {
+        this.archive = archive;
+        this.blocking = blocking;
+    }
+
+    @Override
+    public CompletableFuture<?> writeClaim(Generation claim) {
+        return call(() -> put(key(claim), CLAIM_FORMAT));
+    }
+
+    @Override
+    public CompletableFuture<?> writeRecord(Checkpoint record) {
+        return call(() -> put(key(record.position()), Frames.frame(RECORD_FORMAT, CODEC.encode(record))))
+                .thenRun(() -> {
+                    if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0
+                            && collecting.compareAndSet(false, true)) {
+                        blocking.execute(this::collect);
+                    }
+                });
+    }
+
+    @Override
+    public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
+        return call(() -> new Listing(highestRival(ownClaim), newestRecordAfter(have)));
+    }
+
+    private String put(String key, byte[] content) throws IOException {
+        archive.put(key, content, TIMEOUT);
+        return key;
+    }
+
+    private int highestRival(Generation own) throws IOException {
+        return archive.list(ArchiveKeys.CLAIMS, null, 2, TIMEOUT).stream()
+                .map(StoredObject::key)
+                .filter(key -> !key.equals(key(own)))
+                .mapToInt(key -> Math.toIntExact(ArchiveKeys.claimGeneration(key)))
+                .max()
+                .orElse(0);
+    }
+
+    /** An older record is no substitute for a damaged one, since a later tip may have been served. */
+    private @Nullable Checkpoint newestRecordAfter(LogPosition have) throws IOException {
+        List<StoredObject> newest = archive.list(ArchiveKeys.RECORDS, null, 1, TIMEOUT);
+        if (newest.isEmpty() || !position(newest.getFirst().key()).isAfter(have)) {
+            return null;
+        }
+        String key = newest.getFirst().key();
+        List<byte[]> frames =
+                Frames.scan(archive.get(key, TIMEOUT).orElse(new byte[0])).payloads();
+        Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
+                ? CODEC.decode(frames.getLast())
+                : null;
+        if (record == null || !key(record.position()).equals(key)) {
+            throw new IOException("the newest record, " + key + ", is damaged, or a later release wrote it");
+        }
+        return record;
+    }
+
+    private void collect() {
+        try {
+            List<StoredObject> records = archive.list(ArchiveKeys.RECORDS, null, LONGEST_LISTING, TIMEOUT);
+            for (StoredObject old : records.subList(Math.min(RECORDS_KEPT, records.size()), records.size())) {
+                archive.delete(old.key(), TIMEOUT);
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot delete old records from the archive, and will try again later: {}", e.getMessage());
+        } finally {
+            collecting.set(false);
+        }
+    }
+
+    private <T> CompletableFuture<T> call(Callable<T> action) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        blocking.execute(() -> {
+            try {
+                result.complete(action.call());
+            } catch (Exception e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    private static String key(Generation claim) {
+        return ArchiveKeys.claim(claim.number(), HexFormat.of().toHexDigits(claim.id()));
+    }
+
+    private static String key(LogPosition position) {
+        return ArchiveKeys.record(position.generation(), position.term(), position.index());
+    }
+
+    private static LogPosition position(String key) {
+        ArchiveKeys.RecordPosition at = ArchiveKeys.recordPosition(key);
+        return new LogPosition(Math.toIntExact(at.generation()), Math.toIntExact(at.term()), at.index());
+    }
+}

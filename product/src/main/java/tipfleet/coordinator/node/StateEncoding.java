@@ -1,0 +1,55 @@
+package tipfleet.coordinator.node;
+
+import tipfleet.coordinator.raft.LogImage;
+import tipfleet.coordinator.raft.StateFunctions;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.protocol.log.ReplicatedState.Snapshot;
+import tipfleet.runtime.net.Codec;
+
+/** Commands and states as the bytes that the log and the archive's records hold. */
+final class StateEncoding implements StateFunctions {
+    private static final Codec<Command> COMMANDS = new Codec<>(Command.class);
+    private static final Codec<Snapshot> SNAPSHOTS = new Codec<>(Snapshot.class);
+    private static final Codec<Chain> CHAINS = new Codec<>(Chain.class);
+
+    static Bytes encode(Command command) {
+        return Bytes.wrap(COMMANDS.encode(command));
+    }
+
+    static Bytes encode(Snapshot snapshot) {
+        return Bytes.wrap(SNAPSHOTS.encode(snapshot));
+    }
+
+    static Bytes encode(Chain chain) {
+        return Bytes.wrap(CHAINS.encode(chain));
+    }
+
+    static Command command(Bytes bytes) {
+        return COMMANDS.decode(bytes.array());
+    }
+
+    static Snapshot snapshot(Bytes bytes) {
+        return SNAPSHOTS.decode(bytes.array());
+    }
+
+    @Override
+    public Bytes replay(LogImage log) {
+        LogImage.Snapshot start = log.snapshot();
+        ReplicatedState state = new ReplicatedState(start == null ? Snapshot.EMPTY : snapshot(start.state()));
+        log.commands().forEach(bytes -> state.apply(command(bytes)));
+        return encode(state.snapshot());
+    }
+
+    @Override
+    public long chainVersion(Bytes state) {
+        return snapshot(state).chain().version();
+    }
+
+    @Override
+    public Bytes withChain(Bytes state, Bytes chain) {
+        return encode(snapshot(state).withChain(CHAINS.decode(chain.array())));
+    }
+}

@@ -1,0 +1,16 @@
+package tipfleet.coordinator.raft;
+
+/** What every part of one member shares, for as long as its process lives. */
+record MemberContext(
+        Group group,
+        RaftMember.Host host,
+        LogListener listener,
+        StateFunctions states,
+        StartNumberTable numbers,
+        PeerSender sender,
+        PeerWatch peers) {
+    /** The time on the log's thread. */
+    long nanos() {
+        return host.logThread().nanos();
+    }
+}

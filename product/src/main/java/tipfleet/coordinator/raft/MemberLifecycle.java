@@ -1,0 +1,311 @@
+package tipfleet.coordinator.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.MemberStatus.Role;
+import tipfleet.coordinator.raft.PeerMessage.Claim;
+import tipfleet.coordinator.raft.PeerMessage.Hello;
+import tipfleet.coordinator.raft.PeerMessage.Inquiry;
+import tipfleet.coordinator.raft.PeerMessage.Report;
+import tipfleet.coordinator.raft.PeerMessage.Seed;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.Terms;
+
+/**
+ * Whether a member runs Raft, and in which generation. Owned by the log's thread, except where stated.
+ *
+ * <pre>
+ * start --> {@link Recovery} -- it rejoins, or joins a new generation --> {@link Consensus}
+ *              ^-- a claim while it has no leader; a higher generation; a failed write --'
+ * </pre>
+ *
+ * <p>After a write has failed, as on a full disk, nobody knows what the file holds. That is what recovery is for, so the
+ * member steps aside until it can write the file anew, and then begins again as if it had crashed.
+ */
+final class MemberLifecycle {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberLifecycle.class);
+    private static final long REWRITE_PAUSE_NANOS = MILLISECONDS.toNanos(500);
+    private static final long RESTORE_NANOS = SECONDS.toNanos(60);
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private final MemberContext member;
+    private final Map<String, Long> helpedNonces = new HashMap<>();
+    private DurableLog log;
+    private @Nullable Recovery recovery;
+    private Map<String, Seed> invitations = Map.of();
+    private @Nullable String diskTrouble;
+    private StartNumbers announcedNumbers = StartNumbers.NONE;
+    private long rewriteAtNanos;
+    private long restoreUntilNanos = Long.MIN_VALUE;
+    private boolean hasRun;
+    private boolean replaced;
+    private volatile @Nullable Consensus consensus;
+    private volatile MemberStatus status;
+    private volatile @Nullable String obstacle;
+
+    MemberLifecycle(MemberContext member) throws IOException {
+        this.member = member;
+        this.log = openLog();
+        if (log.isReplaced()) {
+            throw new ReplacedException(member.group().self());
+        }
+        member.numbers().learn(log.startNumbers());
+        member.numbers().takeNewNumber();
+        this.recovery = newRecovery();
+        this.status = describe();
+    }
+
+    /** Null while the member recovers. Safe for any thread. */
+    @Nullable
+    Consensus consensus() {
+        return consensus;
+    }
+
+    /** As of the last tick or change of state. Safe for any thread. */
+    MemberStatus status() {
+        return status;
+    }
+
+    /** What the member's recovery is waiting for. Safe for any thread. */
+    Optional<String> obstacle() {
+        return Optional.ofNullable(obstacle);
+    }
+
+    void tick() {
+        if (diskTrouble != null && member.nanos() >= rewriteAtNanos) {
+            rewrite();
+        }
+        step(() -> {
+            if (recovery != null) {
+                recovery.tick();
+            }
+        });
+        obstacle = recovery == null ? null : recovery.obstacle();
+        announce();
+    }
+
+    void receive(String peer, Envelope envelope) {
+        long startNumber = envelope.numbers().of(peer);
+        step(() -> {
+            if (!member.numbers().isCurrent(peer, startNumber)) {
+                return;
+            }
+            Consensus running = consensus;
+            if (running != null) {
+                receiveWhileRunning(running, peer, envelope);
+            }
+            if (recovery != null) {
+                recovery.receive(peer, startNumber, envelope.message());
+            }
+        });
+    }
+
+    void offered(ReplicaChain chain) {
+        if (recovery != null) {
+            recovery.offered(chain);
+        }
+    }
+
+    void restore() {
+        if (consensus == null) {
+            restoreUntilNanos = member.nanos() + RESTORE_NANOS;
+        }
+    }
+
+    /** Acts on start numbers that were learnt, or on the archive's reply. */
+    void advance() {
+        step(() -> {});
+    }
+
+    private void step(Step step) {
+        try {
+            if (member.numbers().isOutranked() && !replaced) {
+                outranked();
+            }
+            if (replaced || diskTrouble != null) {
+                return;
+            }
+            storeStartNumbers();
+            step.run();
+            if (recovery != null) {
+                recovery.advance().ifPresent(this::run);
+            }
+        } catch (IOException e) {
+            stepAside(e);
+        }
+    }
+
+    private void storeStartNumbers() throws IOException {
+        StartNumbers known = member.numbers().known();
+        log.storeStartNumbers(known);
+        if (!known.equals(announcedNumbers)) {
+            announcedNumbers = known;
+            member.listener().startNumbersChanged(known);
+        }
+    }
+
+    private void receiveWhileRunning(Consensus running, String peer, Envelope envelope) {
+        switch (envelope.message()) {
+            case Hello(MemberStatus other)
+            when other.generation() != null && other.generation().isAfter(running.generation()) ->
+                leave(peer + " runs in the later generation "
+                        + other.generation().number());
+            case Claim claim
+            when running.leader() == null && claim.generation().number() > log.claim() ->
+                leave(peer + " claims generation " + claim.generation().number());
+            case Inquiry inquiry -> asked(running, peer, inquiry);
+            case PeerMessage.Raft message
+            when running.generation().equals(envelope.generation())
+                    && !member.sender().isVoidBallot(envelope) ->
+                running.receive(peer, envelope.numbers().of(peer), message);
+            default -> {}
+        }
+    }
+
+    private void asked(Consensus running, String peer, Inquiry inquiry) {
+        Seed invitation = invitations.get(peer);
+        if (invitation != null && invitation.nonce() == inquiry.nonce()) {
+            member.sender().send(peer, invitation);
+            return;
+        }
+        Long before = helpedNonces.put(peer, inquiry.nonce());
+        if (before == null || before != inquiry.nonce()) {
+            member.sender().changeTicket(member.host().random().nextLong());
+            announce();
+        }
+        // Behind the messages that MicroRaft has been handed already, such as a request that echoed the old ticket.
+        member.host()
+                .logThread()
+                .execute(() -> step(() -> {
+                    if (running.equals(consensus)) {
+                        report(running, peer, inquiry);
+                    }
+                }));
+    }
+
+    private void report(Consensus running, String peer, Inquiry inquiry) throws IOException {
+        log.syncTerm();
+        Generation generation = running.generation();
+        boolean wanted = running.leads(log.term()) && inquiry.have() != Terms.of(generation.number(), log.term());
+        Rejoin.Copy copy = wanted ? new Rejoin.Copy(generation, log.term(), log.seedPosition(), log.image()) : null;
+        member.sender().send(peer, new Report(inquiry.nonce(), generation, log.term(), copy));
+    }
+
+    private void run(Recovery.Entrance entrance) {
+        recovery = null;
+        obstacle = null;
+        hasRun = true;
+        invitations = entrance.invitations();
+        Consensus running = new Consensus(member, entrance.generation(), log, this::stepAside);
+        running.start();
+        consensus = running;
+        invitations.forEach(member.sender()::send);
+        announce();
+    }
+
+    private void leave(String reason) {
+        LOG.info("leaving generation {}, since {}", log.generation(), reason);
+        stop();
+        recovery = newRecovery();
+    }
+
+    private void stop() {
+        Consensus running = consensus;
+        consensus = null;
+        recovery = null;
+        invitations = Map.of();
+        if (running != null) {
+            running.stop();
+        }
+    }
+
+    /** A process that has never voted can become the later one. One that has may have been replaced for good reason. */
+    private void outranked() {
+        stop();
+        if (!hasRun) {
+            member.numbers().takeNewNumber();
+            recovery = diskTrouble == null ? newRecovery() : null;
+            return;
+        }
+        replaced = true;
+        status = describe();
+        try {
+            openLog().markReplaced();
+        } catch (IOException e) {
+            LOG.warn("cannot mark the log as replaced, so do not start this node again: {}", e.toString());
+        }
+        member.listener().replaced();
+    }
+
+    private void stepAside(IOException cause) {
+        if (diskTrouble == null) {
+            LOG.error(
+                    "{} cannot write its log, and takes no part until it can: {}",
+                    member.group().self(),
+                    cause.toString());
+        }
+        diskTrouble = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        rewriteAtNanos = member.nanos() + REWRITE_PAUSE_NANOS;
+        stop();
+        status = describe();
+    }
+
+    /** Writing the whole file needs more room than an append does, so a nearly full disk does not flap. */
+    private void rewrite() {
+        try {
+            log = openLog();
+            log.sync();
+        } catch (IOException e) {
+            stepAside(e);
+            return;
+        }
+        LOG.info("{} can write its log again", member.group().self());
+        diskTrouble = null;
+        member.sender().changeTicket(member.host().random().nextLong());
+        recovery = replaced ? null : newRecovery();
+    }
+
+    private void announce() {
+        status = describe();
+        if (!replaced) {
+            member.sender().broadcast(new Hello(status));
+        }
+    }
+
+    private MemberStatus describe() {
+        Consensus running = consensus;
+        Role waiting = recovery == null ? Role.RECOVERING : recovery.role();
+        return new MemberStatus(
+                running == null ? waiting : running.leads(log.term()) ? Role.LEADER : Role.FOLLOWER,
+                running == null ? null : running.generation(),
+                log.term(),
+                log.position(),
+                log.claim(),
+                running != null && running.leader() != null,
+                log.syncNanos(),
+                log.slowestSyncNanos(),
+                member.listener().reach(),
+                diskTrouble,
+                running == null ? null : running.archiveTrouble());
+    }
+
+    private Recovery newRecovery() {
+        return new Recovery(member, log, () -> member.nanos() < restoreUntilNanos, this::advance);
+    }
+
+    private DurableLog openLog() throws IOException {
+        return DurableLog.open(member.host().file(), member::nanos);
+    }
+}

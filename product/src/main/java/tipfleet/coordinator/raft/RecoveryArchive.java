@@ -1,0 +1,22 @@
+package tipfleet.coordinator.raft;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The archive's claims and records. No call blocks, and each ends within seconds. A write that fails may still land. */
+public interface RecoveryArchive {
+    /**
+     * What a founder needs from the archive.
+     *
+     * @param highestRival the highest number in any claim but the founder's own, or 0
+     * @param record the newest record, if that is newer than what the founder has
+     */
+    record Listing(int highestRival, @Nullable Checkpoint record) {}
+
+    CompletableFuture<?> writeClaim(Generation claim);
+
+    CompletableFuture<?> writeRecord(Checkpoint record);
+
+    /** Sees every write that finished before this call. */
+    CompletableFuture<Listing> list(Generation ownClaim, LogPosition have);
+}

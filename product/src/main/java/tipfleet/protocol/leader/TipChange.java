@@ -1,0 +1,102 @@
+package tipfleet.protocol.leader;
+
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.log.Command;
+
+/**
+ * Moves the tip in three steps, during all of which the old tip is served.
+ *
+ * <pre>
+ *   choose                       record                   start
+ *     |------- commit ------------|---- the archive -------|------- commit -------|
+ *                     replicas pin the new snapshot                        polls name it
+ * </pre>
+ *
+ * <p>The record comes before the start, so the archive knows of every tip that was served while it was answering. It comes
+ * after a commit, since the record of an entry that never committed is outranked by a later term's log that lacks it.
+ *
+ * <p>A new leader first finishes a choice that it finds unstarted. So does the first leader of a generation with its seed's
+ * last choice, which the generation before may have served.
+ */
+final class TipChange {
+    private enum Phase {
+        IDLE,
+        CHOOSING,
+        RECORDING,
+        STARTING
+    }
+
+    private final long term;
+    private final Replay log;
+    private final Effects effects;
+
+    private Phase phase;
+    private long recordsAsked;
+    private long recordsWritten;
+    private long askedAt;
+    private long unrecordedSince = Timing.NEVER;
+
+    /** From a record that timed out until one is written, no tip waits for the archive. */
+    private boolean archiveIsLate;
+
+    /** The last leader may have started its tip without a record, so one is written in any case. */
+    TipChange(long term, Replay log, Effects effects, long now) {
+        this.term = term;
+        this.log = log;
+        this.effects = effects;
+        phase = log.state().isStarted() ? Phase.IDLE : Phase.RECORDING;
+        writeRecord(now);
+    }
+
+    boolean isIdle() {
+        return phase == Phase.IDLE;
+    }
+
+    void choose(ChainEvent.TipMoved move) {
+        phase = Phase.CHOOSING;
+        effects.propose(term, new Command.ChooseTip(term, log.chain().lastFork(), move));
+    }
+
+    /** The choice has been applied. It had no effect if the ledger forked meanwhile. */
+    void choiceCommitted(boolean chosen, long now) {
+        phase = chosen ? Phase.RECORDING : Phase.IDLE;
+        if (chosen) {
+            writeRecord(now);
+        }
+    }
+
+    void recordWritten(long number, long now) {
+        recordsWritten = Math.max(recordsWritten, number);
+        archiveIsLate = false;
+        unrecordedSince = recordsWritten == recordsAsked ? Timing.NEVER : now;
+    }
+
+    void startCommitted() {
+        phase = Phase.IDLE;
+    }
+
+    void advance(long now) {
+        boolean written = recordsWritten == recordsAsked;
+        if (phase == Phase.RECORDING && (written || archiveIsLate || now >= nextDeadline())) {
+            archiveIsLate = !written;
+            phase = Phase.STARTING;
+            effects.propose(term, new Command.StartTip(term, log.chain().epoch()));
+        }
+    }
+
+    long nextDeadline() {
+        return phase == Phase.RECORDING ? askedAt + Timing.RECORD_PATIENCE : Timing.NEVER;
+    }
+
+    /** For how long a record has been waiting with none written. */
+    long unrecordedNanos(long now) {
+        return Math.max(0, now - unrecordedSince);
+    }
+
+    private void writeRecord(long now) {
+        askedAt = now;
+        unrecordedSince = Math.min(unrecordedSince, now);
+        effects.writeRecord(term, ++recordsAsked);
+    }
+}

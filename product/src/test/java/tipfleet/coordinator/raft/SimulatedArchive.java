@@ -1,0 +1,79 @@
+package tipfleet.coordinator.raft;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+
+/** Claims and records in simulated time. While it is away, calls fail, and some of their writes land much later. */
+public final class SimulatedArchive implements RecoveryArchive {
+    private static final long LATEST_WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    public boolean away;
+    public long longestCallNanos = TimeUnit.MILLISECONDS.toNanos(5);
+    /** Plants the bug "the founder does not read the records". */
+    public boolean hidesRecords;
+
+    private final ObjLongConsumer<Runnable> after;
+    private final Random random;
+    private final Set<Generation> claims = new HashSet<>();
+    private Checkpoint newest;
+
+    /** @param after runs a task when so many nanoseconds have passed */
+    public SimulatedArchive(ObjLongConsumer<Runnable> after, Random random) {
+        this.after = after;
+        this.random = random;
+    }
+
+    /** Null if there is none. */
+    public Checkpoint newestRecord() {
+        return newest;
+    }
+
+    @Override
+    public CompletableFuture<?> writeClaim(Generation claim) {
+        return call(() -> claims.add(claim));
+    }
+
+    @Override
+    public CompletableFuture<?> writeRecord(Checkpoint record) {
+        return call(() -> newest = newest == null || record.position().isAfter(newest.position()) ? record : newest);
+    }
+
+    @Override
+    public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
+        return call(() -> new Listing(
+                claims.stream()
+                        .filter(claim -> !claim.equals(ownClaim))
+                        .mapToInt(Generation::number)
+                        .max()
+                        .orElse(0),
+                newest != null && newest.position().isAfter(have) && !hidesRecords ? newest : null));
+    }
+
+    private <T> CompletableFuture<T> call(Supplier<T> action) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        after.accept(
+                () -> {
+                    if (!away) {
+                        T value = action.get();
+                        after.accept(() -> result.complete(value), halfACall());
+                        return;
+                    }
+                    if (random.nextInt(8) == 0) {
+                        after.accept(() -> result.complete(action.get()), random.nextLong(LATEST_WRITE_NANOS));
+                    }
+                    result.completeExceptionally(new IOException("the archive is away"));
+                },
+                halfACall());
+        return result;
+    }
+
+    private long halfACall() {
+        return random.nextLong(longestCallNanos / 2);
+    }
+}

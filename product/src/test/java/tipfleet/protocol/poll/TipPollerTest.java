@@ -1,0 +1,172 @@
+package tipfleet.protocol.poll;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.protocol.Timing.MILLISECOND;
+import static tipfleet.protocol.Timing.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.StartNumbers;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.ledger.Hash;
+
+/** A front and three scripted nodes, of which C leads. */
+class TipPollerTest implements TipPoller.Host {
+    private static final TipId T0 = new TipId(1, 5, 10, new Hash(1, 0, 0, 0));
+    private static final TipId T1 = new TipId(1, 6, 11, new Hash(2, 0, 0, 0));
+
+    private final TipPoller poller = new TipPoller(List.of("A", "B", "C"), this);
+    private final List<String> asked = new ArrayList<>();
+    private final List<PollResult> results = new ArrayList<>();
+    private long now;
+    private int fronts = 1;
+
+    @BeforeEach
+    void learnWhoLeads() {
+        Stream.of("A", "B", "C").forEach(node -> poller.linkChanged(node, true, now));
+        request();
+        Stream.of("A", "B", "C").forEach(node -> reply(node, 1, T0));
+        runFor(SECOND);
+        asked.clear();
+        results.clear();
+    }
+
+    @Test
+    void anIdleFrontPollsNobodyAndABusyOneSparesTheLeader() {
+        assertThat(poller.nextDeadlineNanos()).isEqualTo(Timing.NEVER);
+
+        long ticket = request();
+        reply("A", ticket, T0);
+        assertThat(results).isEmpty();
+        reply("B", ticket, T0);
+        runFor(SECOND);
+
+        assertThat(asked).containsExactly("A2", "B2");
+        assertThat(results).containsExactly(new PollResult(ticket, T0));
+    }
+
+    @Test
+    void aRequestThatArrivesAfterAPollWasSentNeverUsesThatPoll() {
+        long early = request();
+        long late = request();
+        reply("A", early, T0);
+        reply("B", early, T0);
+
+        assertThat(results).singleElement().matches(result -> result.covers(early) && !result.covers(late));
+    }
+
+    @Test
+    void anOldReplyDoesNotCompleteALaterPoll() {
+        reply("A", request(), T0);
+
+        assertThat(results).isEmpty();
+    }
+
+    @Test
+    void theLeaderIsAskedAfterThreeMillisecondsOfAFollowersSilence() {
+        long ticket = request();
+        reply("A", ticket, T0);
+        runFor(3 * MILLISECOND - 1);
+        assertThat(asked).containsExactly("A2", "B2");
+        runFor(1);
+        reply("C", ticket + 1, T0);
+
+        assertThat(asked).contains("C3");
+        assertThat(results).containsExactly(new PollResult(ticket, T0));
+    }
+
+    @Test
+    void theLeaderIsAskedAtOnceWhenTheFollowersDiffer() {
+        long ticket = request();
+        reply("A", ticket, T0);
+        reply("B", ticket, T1);
+        assertThat(asked).containsExactly("A2", "B2", "C2");
+        reply("C", ticket, T1);
+
+        assertThat(results).containsExactly(new PollResult(ticket, T1));
+    }
+
+    @Test
+    void oneEpochOfTwoGenerationsIsNoAgreement() {
+        long ticket = request();
+        reply("A", ticket, T0);
+        reply("B", ticket, new TipId(2, T0.epoch(), T0.height(), T0.hash()));
+
+        assertThat(results).isEmpty();
+    }
+
+    @Test
+    void aNodeThatAnotherKnowsToBeReplacedCountsForNothing() {
+        long ticket = request();
+        poller.replied("A", ticket, answer(T0, StartNumbers.NONE.with("B", 9), false), now);
+        poller.replied("B", ticket, answer(T0, StartNumbers.NONE.with("B", 4), false), now);
+
+        assertThat(results).isEmpty();
+    }
+
+    @Test
+    void silentNodesGetARequestRefusedInTimeAndAreNotFlooded() {
+        long ticket = request();
+        runFor(TipPoller.MAX_WAIT - 1);
+        assertThat(results).isEmpty();
+        runFor(5 * MILLISECOND);
+
+        assertThat(results).containsExactly(new PollResult(ticket, null));
+        assertThat(asked).hasSizeLessThan(40);
+        assertThat(poller.nextDeadlineNanos()).isEqualTo(Timing.NEVER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1000", "20, 1000", "400, 50", "1000, 20"})
+    void pollsFollowTheNumberOfFrontsAndNotOfRequests(int activeFronts, int pollsASecond) {
+        fronts = activeFronts;
+        for (long end = now + SECOND; now < end; runFor(50_000)) {
+            long poll = request() - 1;
+            reply("A", poll, T0);
+            reply("B", poll, T0);
+        }
+
+        assertThat(asked.size() / 2).isBetween(pollsASecond - 1, pollsASecond + 2);
+    }
+
+    private long request() {
+        long ticket = poller.ticket();
+        poller.want(ticket, now);
+        return ticket;
+    }
+
+    private void reply(String node, long poll, TipId tip) {
+        poller.replied(node, poll, answer(tip, StartNumbers.NONE, node.equals("C")), now);
+    }
+
+    private PollReply answer(TipId tip, StartNumbers numbers, boolean leading) {
+        return new PollReply(new PollAnswer(tip, numbers), leading, fronts);
+    }
+
+    private void runFor(long nanos) {
+        long end = now + nanos;
+        while (poller.nextDeadlineNanos() <= end) {
+            now = poller.nextDeadlineNanos();
+            poller.tick(now);
+        }
+        now = end;
+    }
+
+    @Override
+    public void pollBegins(long poll) {}
+
+    @Override
+    public void ask(String node, long poll) {
+        asked.add(node + poll);
+    }
+
+    @Override
+    public void decided(PollResult result) {
+        results.add(result);
+    }
+}
