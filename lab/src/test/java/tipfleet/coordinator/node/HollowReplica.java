@@ -55,7 +55,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     /** Tells {@code gaps} how long each spell without leave to answer lasted, in nanoseconds. */
     HollowReplica(String id, Network network, EventLoop loop, Seats seats, LongConsumer gaps) {
         this.id = id;
-        this.polls = TipPolls.start(network, loop, seats);
+        this.polls = TipPolls.ofReplica(network, loop, seats);
         this.loop = loop;
         this.gaps = gaps;
         this.session = new ReplicaSession(

@@ -33,7 +33,8 @@ final class FleetLinks {
     private final Coordinator coordinator;
     private final AddressBook book;
     private final Traffic traffic;
-    private final PollResponder polls;
+    private final PollResponder replicaPolls;
+    private final PollResponder gatewayPolls;
     private final Gateways gateways = new Gateways();
     private final Replicas replicas = new Replicas();
     private final Feeds feeds = new Feeds();
@@ -43,7 +44,9 @@ final class FleetLinks {
         this.coordinator = host.coordinator();
         this.book = book;
         this.traffic = traffic;
-        this.polls = new PollResponder(host.member().group().self(), host::pollAnswer, host::isLeading, book, traffic);
+        String self = host.member().group().self();
+        this.replicaPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic);
+        this.gatewayPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic);
     }
 
     List<Service.Offer<?, ?>> offers() {
@@ -51,14 +54,16 @@ final class FleetLinks {
                 CoordinatorLinks.REPLICA_SERVICE.handledBy(replicas),
                 CoordinatorLinks.FEED_SERVICE.handledBy(feeds),
                 RosterLinks.SERVICE.handledBy(gateways),
-                TipPolls.SERVICE.handledBy(polls));
+                TipPolls.REPLICA_SERVICE.handledBy(replicaPolls),
+                TipPolls.GATEWAY_SERVICE.handledBy(gatewayPolls));
     }
 
     void announceMoves() {
         replicas.announceMoves();
         feeds.announceMoves();
         gateways.announceMoves();
-        polls.announceMoves();
+        replicaPolls.announceMoves();
+        gatewayPolls.announceMoves();
     }
 
     /** Links that bring {@code U}, and take back {@code M} wrapped as {@code D}. */

@@ -28,8 +28,13 @@ import tipfleet.runtime.os.Lifecycle;
  * call allocates, and only the first ticket for each poll wakes the polling loop.
  */
 public final class TipPolls implements AutoCloseable {
-    /** A poll is just its number. */
-    public static final Service<Long, ForPoller> SERVICE = Service.of("poll/1", Long.class, ForPoller.class, 1 << 16);
+    /**
+     * A poll is just its number. Each node spaces the polls of one service by the number of fronts that use it, so a
+     * monitor that asks every replica directly does not slow the gateways down.
+     */
+    public static final Service<Long, ForPoller> REPLICA_SERVICE = service("replica-poll/1");
+
+    public static final Service<Long, ForPoller> GATEWAY_SERVICE = service("gateway-poll/1");
 
     private static final Logger LOG = LoggerFactory.getLogger(TipPolls.class);
 
@@ -46,7 +51,7 @@ public final class TipPolls implements AutoCloseable {
     private volatile long nextPoll = 1;
     private volatile PollResult latest = PollResult.NONE;
 
-    private TipPolls(Network network, EventLoop loop, Seats seats) {
+    private TipPolls(Network network, EventLoop loop, Seats seats, Service<Long, ForPoller> service) {
         this.loop = loop;
         book = new AddressBook(seats);
         poller = new TipPoller(book.seats(), new Host());
@@ -55,13 +60,16 @@ public final class TipPolls implements AutoCloseable {
         dialers = new SeatDialers(
                 book,
                 book.seats(),
-                (seat, node) -> network.dial(loop, Ports.internal(node), SERVICE, new Replies(seat)));
+                (seat, node) -> network.dial(loop, Ports.internal(node), service, new Replies(seat)));
     }
 
+    /** For a gateway, or a coordinator node. */
     public static TipPolls start(Network network, EventLoop loop, Seats seats) {
-        TipPolls polls = new TipPolls(network, loop, seats);
-        polls.dialers.refresh();
-        return polls;
+        return new TipPolls(network, loop, seats, GATEWAY_SERVICE).dial();
+    }
+
+    public static TipPolls ofReplica(Network network, EventLoop loop, Seats seats) {
+        return new TipPolls(network, loop, seats, REPLICA_SERVICE).dial();
     }
 
     /** A ticket for every request that has arrived by now. A result will cover it within {@link TipPoller#MAX_WAIT}. */
@@ -85,6 +93,15 @@ public final class TipPolls implements AutoCloseable {
     @Override
     public void close() {
         dialers.close();
+    }
+
+    private static Service<Long, ForPoller> service(String name) {
+        return Service.of(name, Long.class, ForPoller.class, 1 << 16);
+    }
+
+    private TipPolls dial() {
+        dialers.refresh();
+        return this;
     }
 
     private final class Host implements TipPoller.Host {

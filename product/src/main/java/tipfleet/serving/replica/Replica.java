@@ -78,7 +78,7 @@ public final class Replica implements AutoCloseable {
         EventLoop control = loops.control().next();
         ReplicaAddresses addresses =
                 new ReplicaAddresses(network.advertised(settings.port()), peerApi.endpoint(), relay.endpoint());
-        TipPolls polls = parts.add(TipPolls.start(network, control, settings.coordinators()));
+        TipPolls polls = parts.add(TipPolls.ofReplica(network, control, settings.coordinators()));
         session =
                 new SessionHost(settings.id(), addresses, chainFile.storedCopy(), control, polls, store, new Wiring());
         queries = QueryServer.start(
