@@ -21,10 +21,12 @@ paths:
       operationId: getTip
       tags: [queries]
       summary: The tip's header
-      parameters: [$ref: '#/components/parameters/IfNoneMatch']
+      parameters:
+        - $ref: '#/components/parameters/IfNoneMatch'
       responses:
         '200': {$ref: '#/components/responses/Header'}
         '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/blocks/{block}:
@@ -33,7 +35,7 @@ paths:
       tags: [queries]
       summary: The header of a block on the tip's chain
       parameters:
-        - $ref: '#/components/parameters/Block'
+        - $ref: '#/components/parameters/BlockOrMark'
         - $ref: '#/components/parameters/IfNoneMatch'
       responses:
         '200': {$ref: '#/components/responses/Header'}
@@ -53,7 +55,7 @@ paths:
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/IfNoneMatch'
       responses:
-        '200': {$ref: '#/components/responses/Page'}
+        '200': {$ref: '#/components/responses/Transactions'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Absent'}
@@ -66,7 +68,7 @@ paths:
       tags: [queries]
       summary: A transaction on the tip's chain, and its place
       parameters:
-        - {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/AnyCaseHash'}}
+        - $ref: '#/components/parameters/Hash'
         - $ref: '#/components/parameters/IfNoneMatch'
       responses:
         '200': {$ref: '#/components/responses/Transaction'}
@@ -75,22 +77,53 @@ paths:
         '404': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/transactions/{hash}/receipt:
+    get:
+      operationId: getReceipt
+      tags: [queries]
+      summary: A transaction's outcome
+      parameters:
+        - $ref: '#/components/parameters/Hash'
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
+
+  /v1/transactions/{hash}/logs:
+    get:
+      operationId: listLogs
+      tags: [queries]
+      summary: A page of a transaction's logs, in their order
+      parameters:
+        - $ref: '#/components/parameters/Hash'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Logs'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/accounts:
     get:
       operationId: listAccounts
       tags: [queries]
-      summary: Several accounts at one tip, in the order asked
+      summary: Several accounts as of one block, in the order asked
       parameters:
-        - name: address
-          in: query
-          required: true
-          explode: true
-          schema: {type: array, minItems: 1, maxItems: 100, items: {$ref: '#/components/schemas/AnyCaseAddress'}}
+        - $ref: '#/components/parameters/Addresses'
+        - $ref: '#/components/parameters/Height'
         - $ref: '#/components/parameters/IfNoneMatch'
       responses:
         '200': {$ref: '#/components/responses/Accounts'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts/{address}:
@@ -100,25 +133,29 @@ paths:
       summary: An account's balance and nonce; "0" and 0 if it is unknown
       parameters:
         - $ref: '#/components/parameters/Address'
+        - $ref: '#/components/parameters/Height'
         - $ref: '#/components/parameters/IfNoneMatch'
       responses:
         '200': {$ref: '#/components/responses/Account'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
+        '404': {$ref: '#/components/responses/Absent'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/accounts/{address}/transactions:
     get:
       operationId: listAccountTransactions
       tags: [queries]
-      summary: A page of the transactions that an account sent or received, newest first
+      summary: A page of the transactions that name an account, newest first
       parameters:
         - $ref: '#/components/parameters/Address'
+        - $ref: '#/components/parameters/Before'
+        - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/IfNoneMatch'
       responses:
-        '200': {$ref: '#/components/responses/Page'}
+        '200': {$ref: '#/components/responses/Transactions'}
         '304': {$ref: '#/components/responses/NotModified'}
         '400': {$ref: '#/components/responses/Rejected'}
         '409': {$ref: '#/components/responses/Absent'}
@@ -141,6 +178,7 @@ paths:
             Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
             Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
           content: {text/event-stream: {schema: {type: string}}}
+        '400': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /rpc:
@@ -197,6 +235,22 @@ paths:
           content: {text/plain: {schema: {type: string}}}
 
   /v1/blocks:
+    get:
+      operationId: listBlocks
+      tags: [queries]
+      summary: A page of the headers of the tip's chain, newest first
+      parameters:
+        - $ref: '#/components/parameters/Before'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/IfNoneMatch'
+      responses:
+        '200': {$ref: '#/components/responses/Headers'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Absent'}
+        '503': {$ref: '#/components/responses/Refused'}
     post:
       operationId: publishBlock
       tags: [feed]
@@ -206,7 +260,7 @@ paths:
         - name: wait
           in: query
           description: Answer only when the block or a successor is the tip.
-          schema: {enum: [tip]}
+          schema: {type: string, enum: [tip]}
       requestBody:
         required: true
         content:
@@ -223,7 +277,7 @@ paths:
                 properties:
                   height: {$ref: '#/components/schemas/Count'}
                   hash: {$ref: '#/components/schemas/Hash'}
-                  status: {enum: [accepted, tip, abandoned]}
+                  status: {type: string, enum: [accepted, tip, abandoned]}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '409':
@@ -339,12 +393,32 @@ components:
       required: true
       description: A decimal height, or a hash.
       schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64})$'}
+    BlockOrMark:
+      name: block
+      in: path
+      required: true
+      description: A decimal height, a hash, or one of the ledger's marks.
+      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64}|safe|finalized)$'}
+    Height:
+      name: height
+      in: query
+      description: The block that the state is as of, by decimal height, hash or mark. It is the tip by default.
+      schema: {type: string, pattern: '^([0-9]+|0[xX][0-9a-fA-F]{64}|safe|finalized)$'}
+    Before: {name: before, in: query, description: Only heights below this., schema: {$ref: '#/components/schemas/Count'}}
+    After: {name: after, in: query, description: Only heights above this., schema: {$ref: '#/components/schemas/Count'}}
+    Hash: {name: hash, in: path, required: true, schema: {$ref: '#/components/schemas/AnyCaseHash'}}
+    Addresses:
+      name: address
+      in: query
+      required: true
+      explode: true
+      schema: {type: array, minItems: 1, maxItems: 100, items: {$ref: '#/components/schemas/AnyCaseAddress'}}
     Address: {name: address, in: path, required: true, schema: {$ref: '#/components/schemas/AnyCaseAddress'}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 25}}
     Cursor:
       name: cursor
       in: query
-      description: The `next` of the page before, from any replica.
+      description: The `next` of the page before in the same list, from any replica.
       schema: {type: string}
     IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}}
 
@@ -361,62 +435,55 @@ components:
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/HeaderAnswer'}}}
+    Headers:
+      description: A page. Only a null `next` marks the last one.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/HeaderPageAnswer'}}}
     Transaction:
       description: A transaction.
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
         ETag: {$ref: '#/components/headers/ETag'}
-      content:
-        application/json:
-          schema:
-            $ref: '#/components/schemas/Answer'
-            properties: {data: {$ref: '#/components/schemas/Transaction'}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/TransactionAnswer'}}}
+    Transactions:
+      description: A page. Only a null `next` marks the last one.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/TransactionPageAnswer'}}}
+    Receipt:
+      description: A receipt.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/ReceiptAnswer'}}}
+    Logs:
+      description: A page. Only a null `next` marks the last one.
+      headers:
+        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
+        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        ETag: {$ref: '#/components/headers/ETag'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/LogPageAnswer'}}}
     Account:
       description: An account.
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
         ETag: {$ref: '#/components/headers/ETag'}
-      content:
-        application/json:
-          schema:
-            $ref: '#/components/schemas/Answer'
-            properties: {data: {$ref: '#/components/schemas/Account'}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/AccountAnswer'}}}
     Accounts:
       description: The accounts.
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
         ETag: {$ref: '#/components/headers/ETag'}
-      content:
-        application/json:
-          schema:
-            $ref: '#/components/schemas/Answer'
-            properties:
-              data:
-                type: object
-                required: [items]
-                additionalProperties: false
-                properties: {items: {type: array, items: {$ref: '#/components/schemas/Account'}}}
-    Page:
-      description: A page. Only a null `next` marks the last one.
-      headers:
-        Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
-        Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
-        ETag: {$ref: '#/components/headers/ETag'}
-      content:
-        application/json:
-          schema:
-            $ref: '#/components/schemas/Answer'
-            properties:
-              data:
-                type: object
-                required: [items, next]
-                additionalProperties: false
-                properties:
-                  items: {type: array, maxItems: 100, items: {$ref: '#/components/schemas/Transaction'}}
-                  next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
+      content: {application/json: {schema: {$ref: '#/components/schemas/AccountListAnswer'}}}
     NotModified:
       description: The tip is still the one in If-None-Match.
       headers:
@@ -428,17 +495,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [block, error]
-            additionalProperties: false
-            properties:
-              block: {$ref: '#/components/schemas/BlockName'}
-              error:
-                $ref: '#/components/schemas/Error'
-                properties: {code: {enum: [not_found, cursor_abandoned]}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Absence'}}}
     Rejected:
       description: The request is wrong, and the message says how. It names no block.
       content: {application/json: {schema: {$ref: '#/components/schemas/Failure'}}}
@@ -466,28 +523,83 @@ components:
       properties:
         height: {$ref: '#/components/schemas/Count'}
         hash: {$ref: '#/components/schemas/Hash'}
-    Answer:
+    HeaderAnswer:
       type: object
       required: [block, data]
       additionalProperties: false
       properties:
-        block: {$ref: '#/components/schemas/BlockName', description: The tip that answered.}
-        data: {type: object}
-    HeaderAnswer:
-      $ref: '#/components/schemas/Answer'
-      properties: {data: {$ref: '#/components/schemas/Header'}}
-    ForkAnswer:
-      $ref: '#/components/schemas/Answer'
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/Header'}
+    HeaderPageAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
       properties:
-        data:
-          type: object
-          required: [abandoned, commonAncestor]
-          additionalProperties: false
-          properties:
-            abandoned: {$ref: '#/components/schemas/BlockName', description: The last tip that this client was sent.}
-            commonAncestor:
-              description: Null if the client saw the abandoned tip on an earlier connection.
-              oneOf: [$ref: '#/components/schemas/BlockName', type: 'null']
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/HeaderPage'}
+    TransactionAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/Transaction'}
+    TransactionPageAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/TransactionPage'}
+    ReceiptAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/Receipt'}
+    LogPageAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/LogPage'}
+    AccountAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/Account'}
+    AccountListAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/AccountList'}
+    ForkAnswer:
+      type: object
+      required: [block, data]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        data: {$ref: '#/components/schemas/Fork'}
+    Fork:
+      type: object
+      required: [abandoned, commonAncestor]
+      additionalProperties: false
+      properties:
+        abandoned: {$ref: '#/components/schemas/BlockName'}
+        commonAncestor: {$ref: '#/components/schemas/Ancestor'}
+    Ancestor:
+      description: The newest block that both branches have. Null if the client saw the abandoned tip on an earlier connection.
+      type: [object, 'null']
+      required: [height, hash]
+      properties:
+        height: {$ref: '#/components/schemas/Count'}
+        hash: {$ref: '#/components/schemas/Hash'}
     Header:
       type: object
       required: [height, hash, parent, time, transactionCount]
@@ -498,22 +610,79 @@ components:
         parent: {$ref: '#/components/schemas/Hash'}
         time: {$ref: '#/components/schemas/Count'}
         transactionCount: {$ref: '#/components/schemas/Count'}
+    HeaderPage:
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Header'}}
+        next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
+    Outcome: {type: string, enum: [success, failed]}
     Transaction:
       type: object
-      required: [hash, from, to, value, fee, nonce, status, data, blockHeight, blockHash, index]
+      required: [hash, from, to, value, fee, nonce, status, data, blockHeight, blockHash, blockTime, index]
       additionalProperties: false
       properties:
         hash: {$ref: '#/components/schemas/Hash'}
         from: {$ref: '#/components/schemas/Address'}
-        to: {oneOf: [$ref: '#/components/schemas/Address', type: 'null']}
+        to: {type: [string, 'null'], pattern: '^0x[0-9a-f]{40}$'}
         value: {$ref: '#/components/schemas/Amount'}
         fee: {$ref: '#/components/schemas/Amount'}
         nonce: {$ref: '#/components/schemas/Count'}
-        status: {enum: [success, failed]}
+        status: {$ref: '#/components/schemas/Outcome'}
         data: {type: string, pattern: '^0x[0-9a-f]*$'}
+        transfers: {type: array, items: {$ref: '#/components/schemas/Transfer'}}
         blockHeight: {$ref: '#/components/schemas/Count'}
         blockHash: {$ref: '#/components/schemas/Hash'}
+        blockTime: {$ref: '#/components/schemas/Count'}
         index: {$ref: '#/components/schemas/Count'}
+    TransactionPage:
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Transaction'}}
+        next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
+    Transfer:
+      description: A token's transfer, or with a null asset, a payment that a contract made.
+      type: object
+      required: [asset, from, to, value]
+      additionalProperties: false
+      properties:
+        asset: {type: [string, 'null'], pattern: '^0x[0-9a-f]{40}$'}
+        from: {$ref: '#/components/schemas/Address'}
+        to: {$ref: '#/components/schemas/Address'}
+        value: {$ref: '#/components/schemas/Amount'}
+    Receipt:
+      type: object
+      required: [hash, fee, status, logCount, ethereum, blockHeight, blockHash, blockTime, index]
+      additionalProperties: false
+      properties:
+        hash: {$ref: '#/components/schemas/Hash'}
+        fee: {$ref: '#/components/schemas/Amount'}
+        status: {$ref: '#/components/schemas/Outcome'}
+        logCount: {$ref: '#/components/schemas/Count'}
+        ethereum: {type: object, additionalProperties: true, description: The published receipt's other fields.}
+        blockHeight: {$ref: '#/components/schemas/Count'}
+        blockHash: {$ref: '#/components/schemas/Hash'}
+        blockTime: {$ref: '#/components/schemas/Count'}
+        index: {$ref: '#/components/schemas/Count'}
+    Log:
+      description: A log as it was published, with hex for numbers.
+      type: object
+      additionalProperties: true
+      properties:
+        address: {type: string}
+        topics: {type: array, items: {type: string}}
+        data: {type: string}
+        logIndex: {type: string}
+    LogPage:
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Log'}}
+        next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
     Account:
       type: object
       required: [address, balance, nonce]
@@ -522,6 +691,21 @@ components:
         address: {$ref: '#/components/schemas/Address'}
         balance: {$ref: '#/components/schemas/Amount'}
         nonce: {$ref: '#/components/schemas/Count'}
+        asOf: {$ref: '#/components/schemas/BlockName'}
+    AccountList:
+      type: object
+      required: [items]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Account'}}
+        asOf: {$ref: '#/components/schemas/BlockName'}
+    Absence:
+      type: object
+      required: [block, error]
+      additionalProperties: false
+      properties:
+        block: {$ref: '#/components/schemas/BlockName'}
+        error: {$ref: '#/components/schemas/Error'}
     Error:
       type: object
       required: [code, message]
@@ -535,24 +719,34 @@ components:
       additionalProperties: false
       properties: {error: {$ref: '#/components/schemas/Error'}}
     Refusal:
-      $ref: '#/components/schemas/Failure'
-      properties: {error: {required: [retryable], properties: {retryable: {const: true}}}}
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties:
+        error: {$ref: '#/components/schemas/RetryableError'}
+    RetryableError:
+      type: object
+      required: [code, message, retryable]
+      additionalProperties: false
+      properties:
+        code: {type: string}
+        message: {type: string}
+        retryable: {type: boolean, enum: [true]}
     RpcCall:
       type: object
       required: [jsonrpc, method]
       properties:
-        jsonrpc: {const: '2.0'}
+        jsonrpc: {type: string, enum: ['2.0']}
         id: {type: [string, number, 'null']}
         method: {type: string}
         params: {type: array}
     RpcReply:
       type: object
       required: [jsonrpc, id]
-      oneOf: [required: [result, block], required: [error]]
+      additionalProperties: false
       properties:
-        jsonrpc: {const: '2.0'}
+        jsonrpc: {type: string, enum: ['2.0']}
         id: {type: [string, number, 'null']}
-        block: {$ref: '#/components/schemas/BlockName'}
         result: {}
         error: {type: object, required: [code, message], properties: {code: {type: integer}, message: {type: string}}}
     RpcReplies:
@@ -576,12 +770,23 @@ components:
             properties:
               hash: {$ref: '#/components/schemas/AnyCaseHash'}
               from: {$ref: '#/components/schemas/AnyCaseAddress'}
-              to: {oneOf: [$ref: '#/components/schemas/AnyCaseAddress', type: 'null']}
+              to: {type: [string, 'null'], pattern: '^0[xX][0-9a-fA-F]{40}$'}
               value: {$ref: '#/components/schemas/Amount'}
               fee: {$ref: '#/components/schemas/Amount'}
               nonce: {$ref: '#/components/schemas/Count'}
-              status: {enum: [success, failed]}
+              status: {$ref: '#/components/schemas/Outcome'}
               data: {type: string, pattern: '^0[xX][0-9a-fA-F]*$', default: '0x'}
+              transfers:
+                type: array
+                maxItems: 100000
+                items:
+                  type: object
+                  required: [asset, from, to, value]
+                  properties:
+                    asset: {type: [string, 'null'], pattern: '^0[xX][0-9a-fA-F]{40}$'}
+                    from: {$ref: '#/components/schemas/AnyCaseAddress'}
+                    to: {$ref: '#/components/schemas/AnyCaseAddress'}
+                    value: {$ref: '#/components/schemas/Amount'}
               ethereum: {type: object, description: The signature and receipt; only JSON-RPC reads them.}
         accounts:
           description: The state, after this block, of every account that it changed.
@@ -615,7 +820,7 @@ components:
             required: [id, state]
             properties:
               id: {type: string}
-              state: {enum: [serving, benched, catching_up, gone]}
+              state: {type: string, enum: [serving, benched, catching_up, gone]}
               drained: {type: boolean}
               url: {type: [string, 'null']}
               height: {type: [integer, 'null']}

@@ -171,6 +171,7 @@ public final class ExpectedAnswer {
         json.raw(",\"data\":").data(data, derived.fillData(id, data));
         json.raw(",\"blockHeight\":").number(place.block().header().height());
         json.raw(",\"blockHash\":").hash(place.block().header().hash());
+        json.raw(",\"blockTime\":").number(place.block().header().time());
         json.raw(",\"index\":").number(row).raw("}");
     }
 

@@ -1,5 +1,6 @@
 package tipfleet.lab.record;
 
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
@@ -12,6 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Holds a response to a well-formed query against the forms that the contract allows. */
 public final class Replies {
     private static final JsonMapper JSON = JsonMapper.shared();
+    private static final Set<String> RPC_MEMBERS = Set.of("jsonrpc", "id", "result", "error");
     private static final int RPC_REFUSAL = -32005;
     private static final String NOT_JSON = "the body is not the contract's JSON";
 
@@ -39,13 +41,16 @@ public final class Replies {
 
     /** Classifies the response to a single, well-formed JSON-RPC call. */
     public static Reply classifyRpc(int status, Function<String, @Nullable String> header, byte[] body) {
-        if (status != 429) {
-            return status == 200
-                    ? classify(status, header, body, body.length)
-                    : new Reply.Malformed(status, "the status of a JSON-RPC reply is neither 200 nor 429");
+        if (status != 200 && status != 429) {
+            return new Reply.Malformed(status, "the status of a JSON-RPC reply is neither 200 nor 429");
         }
         try {
             JsonNode reply = JSON.readTree(body);
+            if (status == 200) {
+                return RPC_MEMBERS.containsAll(reply.propertyNames())
+                        ? named(status, header, body, body.length)
+                        : new Reply.Malformed(status, "the reply has a member that JSON-RPC does not define");
+            }
             boolean proper = reply.path("error").path("code").intValue(0) == RPC_REFUSAL
                     && !reply.has("block")
                     && header.apply("Retry-After") == null;
@@ -54,19 +59,26 @@ public final class Replies {
                     : new Reply.Malformed(status, "a JSON-RPC refusal has code -32005, no block and no Retry-After");
         } catch (JacksonException e) {
             return new Reply.Malformed(status, NOT_JSON);
+        } catch (IllegalArgumentException e) {
+            return new Reply.Malformed(status, "the block's name or epoch does not parse");
         }
     }
 
     private static Reply answer(int status, Function<String, @Nullable String> header, byte[] body, int length) {
+        Reply reply = named(status, header, body, length);
+        return reply instanceof Reply.Answer answer && !answer.block().equals(blockInBody(body, length))
+                ? new Reply.Malformed(status, "the body does not name the block of Ledger-Block")
+                : reply;
+    }
+
+    /** An answer from the block that the headers name. */
+    private static Reply named(int status, Function<String, @Nullable String> header, byte[] body, int length) {
         String blockHeader = header.apply("Ledger-Block");
         String epochHeader = header.apply("Ledger-Epoch");
         if (blockHeader == null || epochHeader == null) {
             return new Reply.Malformed(status, "Ledger-Block or Ledger-Epoch is missing");
         }
         BlockName block = BlockName.parse(blockHeader);
-        if (!block.equals(blockInBody(body, length))) {
-            return new Reply.Malformed(status, "the body does not name the block of Ledger-Block");
-        }
         return new Reply.Answer(status, block, Long.parseLong(epochHeader), Fingerprint.of(body, length));
     }
 

@@ -162,6 +162,7 @@ public final class PlainLedger {
                 .put("data", transaction.data().toString())
                 .put("blockHeight", item.block().height())
                 .put("blockHash", item.block().hash().toString())
+                .put("blockTime", item.block().time())
                 .put("index", item.index());
     }
 

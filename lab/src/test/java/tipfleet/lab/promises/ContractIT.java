@@ -289,7 +289,7 @@ class ContractIT {
                 response -> response.status() != 429);
 
         assertThat(batch.json()).hasSize(2).allSatisfy(reply -> {
-            assertThat(reply.at("/block/hash").asString()).isEqualTo(tip.hash());
+            assertThat(reply.propertyNames()).containsExactly("jsonrpc", "id", "result");
             assertThat(reply.path("result").asString()).isEqualTo("0x" + Long.toHexString(tip.height()));
         });
     }

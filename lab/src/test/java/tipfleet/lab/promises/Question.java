@@ -121,6 +121,7 @@ record Question(String path, Function<Block, Optional<JsonNode>> expected) {
                         index -> ((ObjectNode) block.transactions().get(index).deepCopy())
                                 .put("blockHeight", block.height())
                                 .put("blockHash", block.hash())
+                                .set("blockTime", block.json().get("time"))
                                 .put("index", index))
                 .toList();
     }

@@ -23,6 +23,8 @@ public record Transaction(
         Bytes data,
         Bytes ethereum,
         List<Transfer> transfers) {
+    private static final int TRANSFER_BYTES = 96;
+
     /** A transaction with no transfers. */
     public Transaction(
             Hash hash,
@@ -39,6 +41,11 @@ public record Transaction(
 
     public Transaction withTransfers(List<Transfer> others) {
         return new Transaction(hash, from, to, value, fee, nonce, succeeded, data, ethereum, others);
+    }
+
+    /** Roughly the size of its parts that have no fixed size. Limits on reading count this, so replicas agree on them. */
+    public int weightBytes() {
+        return data.length() + ethereum.length() + TRANSFER_BYTES * transfers.size();
     }
 
     /** The accounts in whose history it appears, each once. */

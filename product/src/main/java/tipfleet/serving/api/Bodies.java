@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Account;
-import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.storage.ethereum.JsonSpan;
+import tipfleet.storage.ethereum.TransactionMember;
 import tipfleet.storage.store.StoredTransaction;
 
 /**
@@ -23,38 +25,52 @@ public final class Bodies {
 
     public ByteBuffer header(BlockHeader tip, BlockHeader block) {
         beginData(tip);
-        place(block.height(), block.hash()).raw(",\"parent\":").hex(block.parent());
-        json.raw(",\"time\":").number(block.time());
-        json.raw(",\"transactionCount\":").number(block.transactionCount());
-        return json.raw("}}").finish();
-    }
-
-    public ByteBuffer account(BlockHeader tip, Account account) {
-        beginData(tip);
-        account(account);
+        header(block);
         return json.raw("}").finish();
     }
 
-    public ByteBuffer accounts(BlockHeader tip, List<Account> accounts) {
-        beginData(tip);
-        items(accounts, this::account);
-        return json.raw("}}").finish();
+    ByteBuffer headers(BlockHeader tip, List<BlockHeader> blocks, @Nullable Cursor next) {
+        return page(tip, blocks, this::header, next);
     }
 
-    public ByteBuffer transaction(BlockHeader tip, StoredTransaction transaction) {
+    ByteBuffer account(BlockHeader tip, Account account, @Nullable BlockName asOf) {
+        beginData(tip);
+        openAccount(account);
+        return endAsOf(asOf);
+    }
+
+    ByteBuffer accounts(BlockHeader tip, List<Account> accounts, @Nullable BlockName asOf) {
+        beginData(tip);
+        items(accounts, account -> openAccount(account).raw("}"));
+        return endAsOf(asOf);
+    }
+
+    ByteBuffer transaction(BlockHeader tip, StoredTransaction transaction) {
         beginData(tip);
         transaction(transaction);
         return json.raw("}").finish();
     }
 
-    public ByteBuffer page(BlockHeader tip, Page page) {
-        Cursor next = page.next();
-        beginData(tip);
-        items(page.items(), this::transaction);
-        return json.raw(",\"next\":")
-                .raw(next == null ? "null" : "\"" + next + '"')
-                .raw("}}")
-                .finish();
+    ByteBuffer transactions(BlockHeader tip, List<StoredTransaction> transactions, @Nullable Cursor next) {
+        return page(tip, transactions, this::transaction, next);
+    }
+
+    ByteBuffer receipt(BlockHeader tip, StoredTransaction stored, TransactionMember member) {
+        Transaction transaction = stored.transaction();
+        int logCount = 0;
+        for (JsonSpan.Entries log = member.logs().elements(); log.next(); ) {
+            logCount++;
+        }
+        beginData(tip).raw("{\"hash\":").hex(transaction.hash());
+        json.raw(",\"fee\":\"").raw(transaction.fee().digits()).raw("\"");
+        status(transaction);
+        json.raw(",\"logCount\":").number(logCount).raw(",\"ethereum\":");
+        object(member.receipt());
+        return endAt(stored).raw("}").finish();
+    }
+
+    ByteBuffer logs(BlockHeader tip, List<JsonSpan> logs, @Nullable Cursor next) {
+        return page(tip, logs, this::object, next);
     }
 
     public ByteBuffer fork(BlockHeader tip, BlockName abandoned, @Nullable BlockName commonAncestor) {
@@ -114,38 +130,85 @@ public final class Bodies {
     /** Opens an object with its list of items. */
     private <T> void items(List<T> items, Consumer<T> writer) {
         json.raw("{\"items\":[");
-        for (int i = 0; i < items.size(); i++) {
-            if (i > 0) {
-                json.raw(",");
-            }
-            writer.accept(items.get(i));
+        for (T item : items) {
+            json.separate();
+            writer.accept(item);
         }
         json.raw("]");
     }
 
-    private void account(Account account) {
+    private <T> ByteBuffer page(BlockHeader tip, List<T> items, Consumer<T> writer, @Nullable Cursor next) {
+        beginData(tip);
+        items(items, writer);
+        return json.raw(",\"next\":")
+                .raw(next == null ? "null" : "\"" + next + '"')
+                .raw("}}")
+                .finish();
+    }
+
+    private void header(BlockHeader block) {
+        place(block.height(), block.hash()).raw(",\"parent\":").hex(block.parent());
+        json.raw(",\"time\":").number(block.time());
+        json.raw(",\"transactionCount\":").number(block.transactionCount()).raw("}");
+    }
+
+    private JsonOut openAccount(Account account) {
         json.raw("{\"address\":").hex(account.address());
         json.raw(",\"balance\":\"").raw(account.balance().digits());
-        json.raw("\",\"nonce\":").number(account.nonce()).raw("}");
+        return json.raw("\",\"nonce\":").number(account.nonce());
+    }
+
+    private ByteBuffer endAsOf(@Nullable BlockName asOf) {
+        if (asOf != null) {
+            json.raw(",\"asOf\":");
+            name(asOf);
+        }
+        return json.raw("}}").finish();
     }
 
     private void transaction(StoredTransaction stored) {
         Transaction transaction = stored.transaction();
-        Address to = transaction.to();
         json.raw("{\"hash\":").hex(transaction.hash());
         json.raw(",\"from\":").hex(transaction.from());
-        if (to == null) {
-            json.raw(",\"to\":null");
-        } else {
-            json.raw(",\"to\":").hex(to);
-        }
+        json.raw(",\"to\":").hexOrNull(transaction.to());
         json.raw(",\"value\":\"").raw(transaction.value().digits());
         json.raw("\",\"fee\":\"").raw(transaction.fee().digits());
         json.raw("\",\"nonce\":").number(transaction.nonce());
-        json.raw(transaction.succeeded() ? ",\"status\":\"success\"" : ",\"status\":\"failed\"");
+        status(transaction);
         json.raw(",\"data\":").hex(transaction.data());
+        if (!transaction.transfers().isEmpty()) {
+            json.raw(",\"transfers\":[");
+            transaction.transfers().forEach(this::transfer);
+            json.raw("]");
+        }
+        endAt(stored);
+    }
+
+    private void transfer(Transfer transfer) {
+        json.separate().raw("{\"asset\":").hexOrNull(transfer.asset());
+        json.raw(",\"from\":").hex(transfer.from());
+        json.raw(",\"to\":").hex(transfer.to());
+        json.raw(",\"value\":\"").raw(transfer.value().digits()).raw("\"}");
+    }
+
+    private void status(Transaction transaction) {
+        json.raw(transaction.succeeded() ? ",\"status\":\"success\"" : ",\"status\":\"failed\"");
+    }
+
+    /** Ends an object with the transaction's place. */
+    private JsonOut endAt(StoredTransaction stored) {
         json.raw(",\"blockHeight\":").number(stored.block().height());
         json.raw(",\"blockHash\":").hex(stored.block().hash());
-        json.raw(",\"index\":").number(stored.index()).raw("}");
+        json.raw(",\"blockTime\":").number(stored.block().time());
+        return json.raw(",\"index\":").number(stored.index()).raw("}");
+    }
+
+    /** A published object, or an empty one in place of anything else. */
+    private void object(JsonSpan published) {
+        if (published.isObject()) {
+            json.raw(published);
+        } else {
+            json.raw("{}");
+        }
     }
 }

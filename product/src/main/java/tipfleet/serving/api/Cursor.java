@@ -3,28 +3,43 @@ package tipfleet.serving.api;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.zip.CRC32C;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.storage.store.StoredTransaction;
 
 /**
- * The place of a page's last item. It holds nothing of the replica or tip that issued it, so it works anywhere.
+ * The place of a page's last item in one list. It holds nothing of the replica or tip that issued it, so it works on any.
  *
- * <p>The text is URL-safe Base64 of a version byte, the height, the block's hash, the index and three check bytes.
- * The check makes a mangled cursor a malformed request, which would otherwise pass for a fork or skip items.
+ * <p>The text is URL-safe Base64 of a version byte, the height, the block's hash, the index, and a checksum of those and
+ * of the list's name. So a cursor that is mangled, or comes from another list, makes a malformed request. Otherwise it
+ * would pass for a fork, or skip items: Bob's cursor at block 50 would hide all that Alice did after block 50.
  */
-public record Cursor(BlockName block, int index) {
-    private static final byte VERSION = 1;
+public record Cursor(ListName list, BlockName block, int index) {
+    private static final byte VERSION = 2;
     private static final int CHECKED_BYTES = 1 + Long.BYTES + Hash.BYTES + Integer.BYTES;
-    private static final int BYTES = CHECKED_BYTES + 3;
-    private static final int CHARACTERS = BYTES / 3 * 4;
-    private static final String MALFORMED = "expected the `next` value of an earlier page, unchanged";
+    private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
+    private static final int CHARACTERS = Math.ceilDiv(BYTES * 4, 3);
+    private static final String MALFORMED =
+            "expected the `next` value of an earlier page of this same list, unchanged; start again from the first page";
 
-    static Cursor at(StoredTransaction item) {
-        return new Cursor(BlockName.of(item.block()), item.index());
+    /** Which list a cursor is in. */
+    public record ListName(char kind, Bytes key) {
+        static final ListName BLOCKS = new ListName('b', Bytes.EMPTY);
+
+        /** The cursor's own block says whose they are. */
+        static final ListName BLOCK_TRANSACTIONS = new ListName('t', Bytes.EMPTY);
+
+        static ListName history(Address account) {
+            return new ListName('h', Bytes.wrap(account.toBytes()));
+        }
+
+        static ListName logs(Hash transaction) {
+            return new ListName('l', Bytes.wrap(transaction.toBytes()));
+        }
     }
 
-    static Cursor parse(String text) {
-        if (text.length() != CHARACTERS) {
+    static Cursor parse(ListName list, String text) {
+        if (text.length() != CHARACTERS || text.endsWith("=")) {
             throw new IllegalArgumentException(MALFORMED);
         }
         ByteBuffer in;
@@ -33,8 +48,8 @@ public record Cursor(BlockName block, int index) {
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(MALFORMED, e);
         }
-        Cursor cursor = new Cursor(new BlockName(in.getLong(), Hash.read(in)), in.getInt());
-        // Encoding it again checks the version and the check bytes at once.
+        Cursor cursor = new Cursor(list, new BlockName(in.getLong(), Hash.read(in)), in.getInt());
+        // Encoding it again checks the version, the list and the checksum at once.
         if (cursor.block.height() < 0 || cursor.index < 0 || !cursor.toString().equals(text)) {
             throw new IllegalArgumentException(MALFORMED);
         }
@@ -47,7 +62,10 @@ public record Cursor(BlockName block, int index) {
         block.hash().write(out).putInt(index);
         CRC32C crc = new CRC32C();
         crc.update(out.array(), 0, CHECKED_BYTES);
-        out.put((byte) (crc.getValue() >> 16)).putShort((short) crc.getValue());
-        return Base64.getUrlEncoder().encodeToString(out.array());
+        crc.update(list.kind());
+        crc.update(list.key().array());
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(out.putInt((int) crc.getValue()).array());
     }
 }

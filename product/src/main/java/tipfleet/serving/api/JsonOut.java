@@ -7,30 +7,36 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.ReadMeter;
+import tipfleet.storage.ethereum.JsonSpan;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * A reusable buffer that appends the ledger's values as JSON. Answers are mostly hex, which a general JSON writer
  * turns into a string and then scans for escapes; this writes it eight digits at a time.
  */
-final class JsonOut {
+public final class JsonOut {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final int LONG_DIGITS = 18;
+    private static final int LARGEST_SPARE_BYTES = 8 << 20;
     private static final int LARGEST_KEPT_BYTES = 256 << 10;
 
     private byte[] bytes = new byte[0];
     private int length;
 
     /** Starts again. What {@link #finish} returned before is no longer valid. */
-    JsonOut begin() {
+    public JsonOut begin() {
         length = 0;
         return this;
     }
 
-    ByteBuffer finish() {
+    public ByteBuffer finish() {
         ByteBuffer written = ByteBuffer.wrap(bytes, 0, length);
         if (bytes.length > LARGEST_KEPT_BYTES) {
             bytes = new byte[0];
@@ -38,29 +44,75 @@ final class JsonOut {
         return written;
     }
 
+    /** A copy of what has been written. */
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, length);
+    }
+
     /** ASCII that is JSON already: punctuation, names or digits. */
     @SuppressWarnings("deprecation") // The one bulk copy out of a string; it is exact for ASCII.
-    JsonOut raw(String ascii) {
+    public JsonOut raw(String ascii) {
         int at = claim(ascii.length());
         ascii.getBytes(0, ascii.length(), bytes, at);
         return this;
     }
 
-    /** Any text, quoted and escaped. */
-    JsonOut text(String text) {
-        StringBuilder quoted = new StringBuilder("\"");
-        JsonStringEncoder.getInstance().quoteAsString(text, quoted);
-        byte[] encoded = quoted.append('"').toString().getBytes(UTF_8);
-        int at = claim(encoded.length);
-        System.arraycopy(encoded, 0, bytes, at, encoded.length);
+    /** UTF-8 that is JSON already. */
+    public JsonOut raw(byte[] json) {
+        return raw(json, 0, json.length);
+    }
+
+    public JsonOut raw(JsonSpan json) {
+        return raw(json.array(), json.offset(), json.length());
+    }
+
+    private JsonOut raw(byte[] json, int offset, int count) {
+        int at = claim(count);
+        System.arraycopy(json, offset, bytes, at, count);
         return this;
     }
 
-    JsonOut number(long value) {
+    /** A comma, unless an array has just been opened. */
+    public JsonOut separate() {
+        return length > 0 && bytes[length - 1] == '[' ? this : raw(",");
+    }
+
+    public int length() {
+        return length;
+    }
+
+    /** Takes back all that was written since it had that length. */
+    public void truncate(int earlierLength) {
+        length = earlierLength;
+    }
+
+    /** Any text, quoted and escaped. */
+    public JsonOut text(String text) {
+        StringBuilder quoted = new StringBuilder("\"");
+        JsonStringEncoder.getInstance().quoteAsString(text, quoted);
+        return raw(quoted.append('"').toString().getBytes(UTF_8));
+    }
+
+    public JsonOut number(long value) {
         return raw(Long.toString(value));
     }
 
-    JsonOut hex(Hash hash) {
+    /** Ethereum's form of a number that is not negative: hex digits with no leading zero. */
+    public JsonOut quantity(long value) {
+        return raw("\"0x").raw(Long.toHexString(value)).raw("\"");
+    }
+
+    public JsonOut quantity(Amount amount) {
+        return amount.digits().length() <= LONG_DIGITS
+                ? quantity(Long.parseLong(amount.digits()))
+                : raw("\"0x").raw(amount.toBigInteger().toString(16)).raw("\"");
+    }
+
+    public JsonOut hexOrNull(@Nullable Address address) {
+        return address == null ? raw("null") : hex(address);
+    }
+
+    public JsonOut hex(Hash hash) {
         int at = claimHex(Hash.BYTES);
         put(at, hash.w0());
         put(at + 16, hash.w1());
@@ -69,7 +121,7 @@ final class JsonOut {
         return this;
     }
 
-    JsonOut hex(Address address) {
+    public JsonOut hex(Address address) {
         int at = claimHex(Address.BYTES);
         put(at, address.w0());
         put(at + 16, address.w1());
@@ -77,7 +129,7 @@ final class JsonOut {
         return this;
     }
 
-    JsonOut hex(Bytes data) {
+    public JsonOut hex(Bytes data) {
         byte[] source = data.array();
         int at = claimHex(source.length);
         int i = 0;
@@ -120,7 +172,9 @@ final class JsonOut {
         int at = length;
         length = Math.addExact(at, count);
         if (length > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.addExact(length, Math.max(length / 2, 256)));
+            int capacity = Math.addExact(length, Math.clamp(length / 2, 512, LARGEST_SPARE_BYTES));
+            ReadMeter.charge(capacity - bytes.length);
+            bytes = Arrays.copyOf(bytes, capacity);
         }
         return at;
     }

@@ -1,13 +1,28 @@
 package tipfleet.serving.api;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.Cursor.ListName;
+import tipfleet.storage.ethereum.JsonSpan;
+import tipfleet.storage.ethereum.TransactionMember;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
-/** What each REST query means: a pure function from a query and a snapshot to its answer. */
+/**
+ * What each REST query means: a pure function from a query and a tip to its answer. Whatever a read throws passes
+ * through, and the query may then be run again.
+ */
 public final class Queries {
     private static final String NO_BLOCK = "no such block on the tip's chain";
+    private static final String NO_MARK = "the ledger's publisher has given no stored block that mark yet";
     private static final String NO_TRANSACTION = "no such transaction on the tip's chain";
 
     private final Bodies bodies;
@@ -16,53 +31,138 @@ public final class Queries {
         this.bodies = bodies;
     }
 
-    public Answer answer(Route.Query query, Snapshot snapshot) {
+    public Answer answer(Route.Query query, Admitted at) {
+        Snapshot snapshot = at.snapshot();
         BlockHeader tip = snapshot.header();
+        Cursor cursor = query instanceof Route.Paged page ? page.cursor() : null;
+        if (cursor != null && !cursor.block().isOnChain(snapshot)) {
+            return abandoned(tip);
+        }
         return switch (query) {
-            case Route.TipHeader() -> ok(bodies.header(tip, tip));
-            case Route.Header(BlockId id) -> {
-                BlockHeader block = id.find(snapshot);
-                yield block == null ? notFound(tip, NO_BLOCK) : ok(bodies.header(tip, block));
-            }
-            case Route.TransactionByHash(var hash) -> {
-                StoredTransaction found = snapshot.transaction(hash);
-                yield found == null ? notFound(tip, NO_TRANSACTION) : ok(bodies.transaction(tip, found));
-            }
-            case Route.Balance(var address) -> ok(bodies.account(tip, snapshot.account(address)));
-            case Route.Balances(var addresses) ->
-                ok(bodies.accounts(
-                        tip, addresses.stream().map(snapshot::account).toList()));
-            case Route.BlockTransactions page -> blockTransactions(page, snapshot);
+            case Route.TipHeader _ -> ok(bodies.header(tip, tip));
+            case Route.Header(BlockId id) -> withBlock(id, at, block -> ok(bodies.header(tip, block)));
+            case Route.Blocks page -> blocks(page, snapshot);
+            case Route.BlockTransactions page ->
+                withBlock(page.block(), at, block -> blockTransactions(page, block, snapshot));
+            case Route.TransactionByHash(Hash hash) ->
+                withTransaction(hash, snapshot, found -> ok(bodies.transaction(tip, found)));
+            case Route.Receipt(Hash hash) ->
+                withTransaction(hash, snapshot, found -> ok(bodies.receipt(tip, found, member(found, snapshot))));
+            case Route.Logs page -> withTransaction(page.hash(), snapshot, found -> logs(page, found, snapshot));
+            case Route.Balance(Address address, BlockId asOf) ->
+                withState(
+                        asOf,
+                        at,
+                        block -> bodies.account(tip, snapshot.account(address, block.height()), shown(asOf, block)));
+            case Route.Balances(List<Address> addresses, BlockId asOf) ->
+                withState(
+                        asOf,
+                        at,
+                        block -> bodies.accounts(tip, accounts(addresses, block, snapshot), shown(asOf, block)));
             case Route.History page -> history(page, snapshot);
         };
     }
 
-    private Answer blockTransactions(Route.BlockTransactions query, Snapshot snapshot) {
-        Cursor after = query.after();
-        if (after != null && !after.block().isOnChain(snapshot)) {
-            return abandoned(snapshot.header());
+    private Answer withBlock(BlockId id, Admitted at, Function<BlockHeader, Answer> answer) {
+        BlockHeader block = id.find(at);
+        return block != null
+                ? answer.apply(block)
+                : notFound(at.snapshot().header(), id instanceof BlockId.Mark ? NO_MARK : NO_BLOCK);
+    }
+
+    private Answer withTransaction(Hash hash, Snapshot snapshot, Function<StoredTransaction, Answer> answer) {
+        StoredTransaction found = snapshot.transaction(hash);
+        return found == null ? notFound(snapshot.header(), NO_TRANSACTION) : answer.apply(found);
+    }
+
+    /** Answers about accounts as of that block, or as of the tip. */
+    private Answer withState(@Nullable BlockId asOf, Admitted at, Function<BlockHeader, ByteBuffer> body) {
+        long stateFrom = at.tip().finality().stateFrom();
+        Function<BlockHeader, Answer> answer = block ->
+                block.height() < stateFrom ? incomplete(at.snapshot().header(), stateFrom) : ok(body.apply(block));
+        return asOf == null ? answer.apply(at.snapshot().header()) : withBlock(asOf, at, answer);
+    }
+
+    private static @Nullable BlockName shown(@Nullable BlockId asOf, BlockHeader block) {
+        return asOf == null ? null : BlockName.of(block);
+    }
+
+    private static List<Account> accounts(List<Address> addresses, BlockHeader block, Snapshot snapshot) {
+        List<Account> accounts = new ArrayList<>(addresses.size());
+        for (Address address : addresses) {
+            accounts.add(snapshot.account(address, block.height()));
         }
-        BlockHeader block = query.block().find(snapshot);
-        if (block == null) {
-            return notFound(snapshot.header(), NO_BLOCK);
+        return accounts;
+    }
+
+    private Answer blocks(Route.Blocks query, Snapshot snapshot) {
+        Cursor cursor = query.cursor();
+        long newest =
+                cursor == null ? snapshot.header().height() : cursor.block().height() - 1;
+        Page<BlockHeader> page = new Page<>(query.limit(), _ -> 0);
+        for (long height = query.heights().highestUpTo(newest);
+                height > query.heights().after();
+                height--) {
+            BlockHeader block = snapshot.block(height);
+            if (block == null || !page.offer(block)) {
+                break;
+            }
         }
-        int first = after == null ? 0 : (int) Math.min(after.index() + 1L, block.transactionCount());
-        Page page = new Page(query.limit());
+        Cursor next = page.next(last -> new Cursor(ListName.BLOCKS, BlockName.of(last), 0));
+        return ok(bodies.headers(snapshot.header(), page.items(), next));
+    }
+
+    private Answer blockTransactions(Route.BlockTransactions query, BlockHeader block, Snapshot snapshot) {
+        Cursor cursor = query.cursor();
+        int first = cursor == null ? 0 : (int) Math.min(cursor.index() + 1L, block.transactionCount());
+        Page<StoredTransaction> page = Page.ofTransactions(query.limit());
         snapshot.transactions(block, first, query.limit() + 1, page::offer);
-        return ok(bodies.page(snapshot.header(), page));
+        return transactions(snapshot.header(), page, ListName.BLOCK_TRANSACTIONS);
     }
 
     private Answer history(Route.History query, Snapshot snapshot) {
-        Cursor after = query.after();
-        if (after != null && !after.block().isOnChain(snapshot)) {
+        Cursor cursor = query.cursor();
+        long newest =
+                cursor == null ? snapshot.header().height() : cursor.block().height();
+        long height = query.heights().highestUpTo(newest);
+        int beforeIndex = cursor != null && height == newest ? cursor.index() : Integer.MAX_VALUE;
+        Page<StoredTransaction> page = Page.ofTransactions(query.limit());
+        if (height > query.heights().after()) {
+            snapshot.history(
+                    query.address(), height, beforeIndex, query.heights().after(), query.limit() + 1, page::offer);
+        }
+        return transactions(snapshot.header(), page, ListName.history(query.address()));
+    }
+
+    private Answer transactions(BlockHeader tip, Page<StoredTransaction> page, ListName list) {
+        Cursor next = page.next(last -> new Cursor(list, BlockName.of(last.block()), last.index()));
+        return ok(bodies.transactions(tip, page.items(), next));
+    }
+
+    private Answer logs(Route.Logs query, StoredTransaction found, Snapshot snapshot) {
+        Cursor cursor = query.cursor();
+        BlockName block = BlockName.of(found.block());
+        if (cursor != null && !cursor.block().equals(block)) {
+            // The ledger has used the hash again in a later block, so the cursor is in another transaction's logs.
             return abandoned(snapshot.header());
         }
-        long beforeHeight =
-                after == null ? snapshot.header().height() : after.block().height();
-        int beforeIndex = after == null ? Integer.MAX_VALUE : after.index();
-        Page page = new Page(query.limit());
-        snapshot.history(query.address(), beforeHeight, beforeIndex, query.limit() + 1, page::offer);
-        return ok(bodies.page(snapshot.header(), page));
+        long first = cursor == null ? 0 : cursor.index() + 1L;
+        Page<JsonSpan> page = new Page<>(query.limit(), JsonSpan::length);
+        JsonSpan.Entries log = member(found, snapshot).logs().elements();
+        for (int index = 0; log.next() && (index < first || page.offer(log.value())); ) {
+            index++;
+        }
+        int last = (int) (first + page.items().size() - 1);
+        Cursor next = page.next(_ -> new Cursor(ListName.logs(query.hash()), block, last));
+        return ok(bodies.logs(snapshot.header(), page.items(), next));
+    }
+
+    /** As in JSON-RPC, a transaction's member counts only if its block has one. */
+    private static TransactionMember member(StoredTransaction stored, Snapshot snapshot) {
+        return stored.transaction().ethereum().isEmpty()
+                        || snapshot.ethereum(stored.block()).isEmpty()
+                ? TransactionMember.NONE
+                : TransactionMember.of(stored.transaction().ethereum());
     }
 
     private static Answer ok(ByteBuffer body) {
@@ -71,6 +171,12 @@ public final class Queries {
 
     private Answer notFound(BlockHeader tip, String message) {
         return new Answer(Status.NOT_FOUND, bodies.absence(tip, "not_found", message));
+    }
+
+    /** An account that the first blocks have not listed yet would otherwise pass for an empty one. */
+    private Answer incomplete(BlockHeader tip, long stateFrom) {
+        String message = "the starting state is whole only from block " + stateFrom;
+        return new Answer(Status.NOT_FOUND, bodies.absence(tip, "state_incomplete", message));
     }
 
     private Answer abandoned(BlockHeader tip) {

@@ -16,20 +16,38 @@ public sealed interface Route {
     /** The REST queries. Each answer is a function of the query and the tip's block alone. */
     sealed interface Query extends Gated {}
 
+    /** The queries for one page of a list. */
+    sealed interface Paged extends Query {
+        /** Where the page before ended. */
+        @Nullable
+        Cursor cursor();
+    }
+
     record TipHeader() implements Query {}
 
     record Header(BlockId block) implements Query {}
 
+    record Blocks(Heights heights, int limit, @Nullable Cursor cursor) implements Paged {}
+
     record BlockTransactions(
-            BlockId block, int limit, @Nullable Cursor after) implements Query {}
+            BlockId block, int limit, @Nullable Cursor cursor) implements Paged {}
 
     record TransactionByHash(Hash hash) implements Query {}
 
-    record Balance(Address address) implements Query {}
+    record Receipt(Hash hash) implements Query {}
 
-    record Balances(List<Address> addresses) implements Query {}
+    record Logs(Hash hash, int limit, @Nullable Cursor cursor) implements Paged {}
 
-    record History(Address address, int limit, @Nullable Cursor after) implements Query {}
+    /** With no {@code asOf}, it is the balance at the tip. */
+    record Balance(Address address, @Nullable BlockId asOf) implements Query {}
+
+    record Balances(List<Address> addresses, @Nullable BlockId asOf) implements Query {}
+
+    record History(
+            Address address,
+            Heights heights,
+            int limit,
+            @Nullable Cursor cursor) implements Paged {}
 
     record Rpc() implements Gated {}
 

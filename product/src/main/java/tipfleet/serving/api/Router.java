@@ -1,14 +1,18 @@
 package tipfleet.serving.api;
 
+import static java.util.Objects.requireNonNullElse;
+import static tipfleet.serving.api.Parameters.field;
+import static tipfleet.serving.api.Parameters.number;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.api.Cursor.ListName;
 
 /** Turns a method and a request target into a {@link Route}. Total: every mistake becomes a rejection. */
 public final class Router {
@@ -54,41 +58,66 @@ public final class Router {
     private static Route parse(QueryStringDecoder target) {
         String path = target.rawPath();
         return switch (path) {
-            case "/v1/tip" -> new Route.TipHeader();
-            case "/v1/accounts" -> balances(parameters(target));
-            case "/v1/stream" -> new Route.Stream();
+            case "/v1/tip" -> plain(target, new Route.TipHeader());
+            case "/v1/blocks" -> blocks(new Parameters(target, "limit", "cursor", "before", "after"));
+            case "/v1/accounts" -> balances(new Parameters(target, "address", "height"));
+            case "/v1/stream" -> plain(target, new Route.Stream());
             case "/rpc" -> new Route.Rpc();
             case "/health/live" -> new Route.Live();
             case "/health/ready" -> new Route.Ready();
             case "/metrics" -> new Route.Metrics();
-            default -> member(path.split("/", -1), target);
+            default -> member(path, target);
         };
     }
 
-    /** {@code /v1/COLLECTION/KEY}, and its {@code /transactions}. */
-    private static Route member(String[] segments, QueryStringDecoder target) {
-        boolean page = segments.length == 5 && segments[4].equals("transactions");
-        if (!(segments.length == 4 || page) || !segments[0].isEmpty() || !segments[1].equals("v1")) {
-            return UNKNOWN;
-        }
-        String key = segments[3];
-        return switch (segments[2]) {
-            case "transactions" ->
-                page ? UNKNOWN : new Route.TransactionByHash(field("transaction hash", key, Hash::parse));
-            case "accounts" -> {
-                Address address = field("address", key, Address::parse);
-                yield page ? history(address, parameters(target)) : new Route.Balance(address);
-            }
-            case "blocks" -> {
-                BlockId block = field("block", key, Router::blockId);
-                yield page ? blockTransactions(block, parameters(target)) : new Route.Header(block);
-            }
+    /** {@code /v1/COLLECTION/KEY}, and the parts below it. */
+    private static Route member(String path, QueryStringDecoder target) {
+        int keyStart = path.indexOf('/', "/v1/".length()) + 1;
+        int slash = path.indexOf('/', keyStart);
+        int keyEnd = slash < 0 ? path.length() : slash;
+        String key = path.substring(keyStart, keyEnd);
+        String part = path.substring(keyEnd);
+        return switch (path.substring(0, keyStart)) {
+            case "/v1/transactions/" -> transaction(key, part, target);
+            case "/v1/accounts/" -> account(key, part, target);
+            case "/v1/blocks/" -> block(key, part, target);
             default -> UNKNOWN;
         };
     }
 
-    private static Route balances(Map<String, List<String>> parameters) {
-        List<String> texts = parameters.getOrDefault("address", List.of());
+    private static Route transaction(String key, String part, QueryStringDecoder target) {
+        return switch (part) {
+            case "" -> plain(target, new Route.TransactionByHash(hash(key)));
+            case "/receipt" -> plain(target, new Route.Receipt(hash(key)));
+            case "/logs" -> logs(hash(key), new Parameters(target, "limit", "cursor"));
+            default -> UNKNOWN;
+        };
+    }
+
+    private static Route account(String key, String part, QueryStringDecoder target) {
+        return switch (part) {
+            case "" -> new Route.Balance(address(key), asOf(new Parameters(target, "height")));
+            case "/transactions" -> history(address(key), new Parameters(target, "limit", "cursor", "before", "after"));
+            default -> UNKNOWN;
+        };
+    }
+
+    private static Route block(String key, String part, QueryStringDecoder target) {
+        return switch (part) {
+            case "" -> plain(target, new Route.Header(field("block", key, Router::blockId)));
+            case "/transactions" ->
+                blockTransactions(field("block", key, Router::fixedBlockId), new Parameters(target, "limit", "cursor"));
+            default -> UNKNOWN;
+        };
+    }
+
+    private static Route plain(QueryStringDecoder target, Route route) {
+        Parameters.requireNone(target);
+        return route;
+    }
+
+    private static Route balances(Parameters parameters) {
+        List<String> texts = parameters.all("address");
         if (texts.isEmpty() || texts.size() > MAX_ITEMS) {
             throw new IllegalArgumentException("address: expected 1 to " + MAX_ITEMS + ", not " + texts.size());
         }
@@ -96,80 +125,71 @@ public final class Router {
         for (String text : texts) {
             addresses.add(field("address " + (addresses.size() + 1), text, Address::parse));
         }
-        return new Route.Balances(addresses);
+        return new Route.Balances(addresses, asOf(parameters));
     }
 
-    private static Route history(Address address, Map<String, List<String>> parameters) {
-        return new Route.History(address, limit(parameters), cursor(parameters));
+    private static Route blocks(Parameters parameters) {
+        return new Route.Blocks(heights(parameters), limit(parameters), cursor(parameters, ListName.BLOCKS));
     }
 
-    private static Route blockTransactions(BlockId block, Map<String, List<String>> parameters) {
-        Cursor cursor = cursor(parameters);
+    private static Route history(Address address, Parameters parameters) {
+        Cursor cursor = cursor(parameters, ListName.history(address));
+        return new Route.History(address, heights(parameters), limit(parameters), cursor);
+    }
+
+    private static Route logs(Hash hash, Parameters parameters) {
+        return new Route.Logs(hash, limit(parameters), cursor(parameters, ListName.logs(hash)));
+    }
+
+    private static Route blockTransactions(BlockId.Fixed block, Parameters parameters) {
+        Cursor cursor = cursor(parameters, ListName.BLOCK_TRANSACTIONS);
         if (cursor != null && !block.matches(cursor)) {
             throw new IllegalArgumentException("cursor: it belongs to another block");
         }
         return new Route.BlockTransactions(block, limit(parameters), cursor);
     }
 
+    private static Hash hash(String key) {
+        return field("transaction hash", key, Hash::parse);
+    }
+
+    private static Address address(String key) {
+        return field("address", key, Address::parse);
+    }
+
     private static BlockId blockId(String text) {
+        return switch (text) {
+            case "safe" -> BlockId.Mark.SAFE;
+            case "finalized" -> BlockId.Mark.FINALIZED;
+            default -> fixedBlockId(text);
+        };
+    }
+
+    private static BlockId.Fixed fixedBlockId(String text) {
         if (text.regionMatches(true, 0, "0x", 0, 2)) {
             return new BlockId.ByHash(Hash.parse(text));
         }
         return new BlockId.ByHeight(number(text, 0, Long.MAX_VALUE, "expected a height, or 0x and 64 hex digits"));
     }
 
-    private static int limit(Map<String, List<String>> parameters) {
-        String text = optional(parameters, "limit");
-        return text == null ? DEFAULT_LIMIT : (int) number(text, 1, MAX_ITEMS, "limit: expected 1 to " + MAX_ITEMS);
+    private static @Nullable BlockId asOf(Parameters parameters) {
+        return parameters.get("height", Router::blockId);
     }
 
-    private static @Nullable Cursor cursor(Map<String, List<String>> parameters) {
-        String text = optional(parameters, "cursor");
-        return text == null ? null : field("cursor", text, Cursor::parse);
+    private static Heights heights(Parameters parameters) {
+        Function<String, Long> height = text -> number(text, 0, Long.MAX_VALUE, "expected a height");
+        return new Heights(
+                requireNonNullElse(parameters.get("after", height), Heights.ALL.after()),
+                requireNonNullElse(parameters.get("before", height), Heights.ALL.before()));
     }
 
-    private static Map<String, List<String>> parameters(QueryStringDecoder target) {
-        try {
-            return target.parameters();
-        } catch (IllegalArgumentException e) {
-            // Netty's message repeats the client's text.
-            throw new IllegalArgumentException("query string: a % is not followed by two hex digits", e);
-        }
+    private static int limit(Parameters parameters) {
+        Long limit =
+                parameters.getUnlessEmpty("limit", text -> number(text, 1, MAX_ITEMS, "expected 1 to " + MAX_ITEMS));
+        return limit == null ? DEFAULT_LIMIT : limit.intValue();
     }
 
-    /** The parameter's value. An empty one counts as absent, as templates leave it. */
-    private static @Nullable String optional(Map<String, List<String>> parameters, String name) {
-        List<String> values = parameters.getOrDefault(name, List.of());
-        if (values.size() > 1) {
-            throw new IllegalArgumentException(name + ": given more than once");
-        }
-        return values.isEmpty() || values.getFirst().isEmpty() ? null : values.getFirst();
-    }
-
-    /** ASCII digits only: {@link Long#parseLong} alone would take signs and other scripts' digits. */
-    private static long number(String text, long min, long max, String expectation) {
-        for (int i = 0; i < text.length(); i++) {
-            if (text.charAt(i) < '0' || text.charAt(i) > '9') {
-                throw new IllegalArgumentException(expectation);
-            }
-        }
-        long value;
-        try {
-            value = Long.parseLong(text);
-        } catch (NumberFormatException e) {
-            throw new IllegalArgumentException(expectation, e);
-        }
-        if (value < min || value > max) {
-            throw new IllegalArgumentException(expectation);
-        }
-        return value;
-    }
-
-    private static <T> T field(String name, String text, Function<String, T> parser) {
-        try {
-            return parser.apply(text);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
-        }
+    private static @Nullable Cursor cursor(Parameters parameters, ListName list) {
+        return parameters.getUnlessEmpty("cursor", text -> Cursor.parse(list, text));
     }
 }

@@ -88,7 +88,7 @@ final class SnapshotAnswers {
                 send(out, request, tip, query, read(queries, query, admitted));
             } catch (NotCoveredException _) {
                 offloadPinned(waiters, connection, request, admitted, out, () -> {
-                    Answer answer = new Queries(new Bodies()).answer(query, admitted.snapshot());
+                    Answer answer = new Queries(new Bodies()).answer(query, admitted);
                     return later -> send(later, request, tip, query, answer);
                 });
             }
@@ -96,7 +96,7 @@ final class SnapshotAnswers {
     }
 
     private Answer read(Queries with, Route.Query query, Admitted admitted) {
-        return source.disk().watch(() -> with.answer(query, admitted.snapshot()));
+        return source.disk().watch(() -> with.answer(query, admitted));
     }
 
     private void send(ByteBuf out, Request request, Tip tip, Route.Query query, Answer answer) {

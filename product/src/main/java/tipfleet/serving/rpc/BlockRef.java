@@ -15,10 +15,14 @@ sealed interface BlockRef {
 
     enum Tag implements Position {
         EARLIEST,
-        /** Also {@code safe}: what is final is safe, and the fleet knows nothing in between. */
+        SAFE,
         FINALIZED,
         LATEST,
         PENDING
+    }
+
+    static BlockRef hash(JsonNode value) {
+        return new ByHash(Params.hash(value));
     }
 
     /** A number or a tag. */
@@ -26,7 +30,8 @@ sealed interface BlockRef {
         String text = Params.text(value);
         return switch (text) {
             case "earliest" -> Tag.EARLIEST;
-            case "finalized", "safe" -> Tag.FINALIZED;
+            case "safe" -> Tag.SAFE;
+            case "finalized" -> Tag.FINALIZED;
             case "latest" -> Tag.LATEST;
             case "pending" -> Tag.PENDING;
             default -> new ByHeight(Quantity.parseLong(text));
@@ -39,7 +44,7 @@ sealed interface BlockRef {
             return Tag.LATEST;
         }
         if (!value.isObject()) {
-            return Params.text(value).length() == 2 + 2 * Hash.BYTES ? new ByHash(Params.hash(value)) : position(value);
+            return Params.text(value).length() == 2 + 2 * Hash.BYTES ? hash(value) : position(value);
         }
         JsonNode hash = value.path("blockHash");
         JsonNode number = value.path("blockNumber");
@@ -47,6 +52,6 @@ sealed interface BlockRef {
             throw new IllegalArgumentException("expected either blockHash or blockNumber");
         }
         // requireCanonical changes nothing: only the tip's chain is ever visible.
-        return Params.isAbsent(hash) ? position(number) : new ByHash(Params.hash(hash));
+        return Params.isAbsent(hash) ? position(number) : hash(hash);
     }
 }

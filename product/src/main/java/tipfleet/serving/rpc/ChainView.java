@@ -8,16 +8,18 @@ import static tipfleet.serving.rpc.RpcException.Code.UNKNOWN_FINALITY;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.BlockId.Mark;
 import tipfleet.serving.rpc.BlockRef.ByHash;
 import tipfleet.serving.rpc.BlockRef.ByHeight;
 import tipfleet.serving.rpc.BlockRef.Position;
 import tipfleet.serving.rpc.BlockRef.Tag;
+import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -30,15 +32,15 @@ final class ChainView {
     static final int MAX_TRANSACTIONS_READ = 200_000;
     static final long MAX_BYTES_READ = 128L << 20;
 
-    private final Tip tip;
+    private final Admitted at;
     private final Snapshot snapshot;
     private long blocksScanned;
     private long transactionsRead;
     private long bytesRead;
 
-    ChainView(Tip tip, Snapshot snapshot) {
-        this.tip = tip;
-        this.snapshot = snapshot;
+    ChainView(Admitted at) {
+        this.at = at;
+        this.snapshot = at.snapshot();
     }
 
     BlockHeader tip() {
@@ -73,7 +75,8 @@ final class ChainView {
             case ByHeight(long height) -> height;
             case Tag.LATEST -> tip().height();
             case Tag.EARLIEST -> firstHeight();
-            case Tag.FINALIZED -> finalHeight();
+            case Tag.SAFE -> marked(Mark.SAFE);
+            case Tag.FINALIZED -> marked(Mark.FINALIZED);
             case Tag.PENDING ->
                 throw new RpcException(UNAVAILABLE, "pending is not available: replicas see only published blocks");
         };
@@ -84,38 +87,43 @@ final class ChainView {
         if (block == null) {
             throw new RpcException(NOT_FOUND, "header not found: that block is not on the tip's chain");
         }
-        // A replica may happen to hold older state, but the others need not.
-        if (block.height() < tip.finalHeight()) {
-            throw new RpcException(
-                    UNAVAILABLE,
-                    "historical state is not available below block " + tip.finalHeight()
-                            + ", where the fork window ends");
+        long stateFrom = at.tip().finality().stateFrom();
+        if (block.height() < stateFrom) {
+            throw new RpcException(UNAVAILABLE, "state is not available: it is whole only from block " + stateFrom);
         }
         return snapshot.account(address, block.height());
     }
 
     @Nullable
     StoredTransaction transaction(Hash hash) {
-        StoredTransaction found = snapshot.transaction(hash);
-        if (found != null) {
-            countBytes(found);
-        }
-        return found;
+        requireBytesLeft();
+        return counted(snapshot.transaction(hash));
     }
 
-    /** The block's {@code ethereum} member, or empty. */
-    Bytes member(BlockHeader block) {
-        Bytes member = snapshot.ethereum(block);
-        countBytes(member.length());
-        return member;
+    /** Null for an index past the block's last. */
+    @Nullable
+    StoredTransaction transaction(BlockHeader block, long index) {
+        requireBytesLeft();
+        return index < block.transactionCount()
+                ? counted(snapshot.transactions(block, (int) index, 1).getFirst())
+                : null;
+    }
+
+    BlockMember member(BlockHeader block) {
+        requireBytesLeft();
+        Bytes stored = snapshot.ethereum(block);
+        bytesRead += stored.length();
+        return new BlockMember(stored);
     }
 
     void forEachTransaction(BlockHeader block, Consumer<StoredTransaction> action) {
         transactionsRead += block.transactionCount();
         requireWithin(transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
+        requireBytesLeft();
         // One at a time: a block can be larger than a worker's share of the heap.
         snapshot.transactions(block, 0, block.transactionCount(), transaction -> {
-            countBytes(transaction);
+            bytesRead += transaction.transaction().weightBytes();
+            requireBytesLeft();
             action.accept(transaction);
             return true;
         });
@@ -126,13 +134,13 @@ final class ChainView {
         requireWithin(blocksScanned, MAX_BLOCKS_SCANNED, "blocks");
     }
 
-    private void countBytes(StoredTransaction stored) {
-        countBytes(stored.transaction().data().length()
-                + stored.transaction().ethereum().length());
+    private @Nullable StoredTransaction counted(@Nullable StoredTransaction found) {
+        bytesRead += found == null ? 0 : found.transaction().weightBytes();
+        return found;
     }
 
-    private void countBytes(int bytes) {
-        bytesRead += bytes;
+    /** Comes before each read. Were it only after, each later call of a batch would read 16 MiB and then fail. */
+    private void requireBytesLeft() {
         requireWithin(bytesRead, MAX_BYTES_READ, "bytes");
     }
 
@@ -143,18 +151,13 @@ final class ChainView {
         }
     }
 
-    /**
-     * On Ethereum the validators decide what is final, about 64 blocks back, and an exchange credits deposits on that
-     * word. The end of the fork window is no substitute. Other ledgers have no finality but the fleet's.
-     */
-    private long finalHeight() {
-        if (!member(tip()).isEmpty()) {
-            throw new RpcException(UNKNOWN_FINALITY, "unknown block: replicas do not see the chain's finality votes");
+    /** An exchange credits deposits on the ledger's word, and the end of the fleet's fork window is no substitute. */
+    private long marked(Mark mark) {
+        Long height = mark.height(at);
+        if (height == null) {
+            throw new RpcException(UNKNOWN_FINALITY, "unknown block: the ledger's publisher has not given that mark");
         }
-        if (tip.finalHeight() < 0 || snapshot.block(tip.finalHeight()) == null) {
-            throw new RpcException(UNKNOWN_FINALITY, "unknown block: no block is final yet");
-        }
-        return tip.finalHeight();
+        return height;
     }
 
     /** Heights are contiguous up to the tip, so the first is found by bisection. */

@@ -2,7 +2,6 @@ package tipfleet.serving.rpc;
 
 import static tipfleet.serving.rpc.RpcException.Code.REFUSED;
 
-import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.rpc.Request.Call;
@@ -14,16 +13,16 @@ public final class JsonRpc implements RpcHandler {
     @Override
     public Reply answer(byte[] body, Admitted admitted) {
         Request request = Request.parse(body);
-        BlockHeader tip = admitted.snapshot().header();
         Replies replies = new Replies(request.batch());
-        Methods methods = new Methods(new ChainView(admitted.tip(), admitted.snapshot()));
+        Methods methods = new Methods(
+                new ChainView(admitted), replies.results, request.entries().size() == 1);
         boolean namesBlock = false;
         for (Entry entry : request.entries()) {
             switch (entry) {
-                case Malformed malformed -> replies.error(malformed.id(), null, malformed.error());
+                case Malformed malformed -> replies.error(malformed.id(), malformed.error());
                 case Call call when call.isNotification() -> {}
                 case Call call -> {
-                    replies.result(call.id(), tip, out -> methods.call(call.method(), call.params(), out));
+                    replies.result(call, () -> methods.call(call.method(), call.params()));
                     namesBlock = true;
                 }
             }
@@ -39,7 +38,7 @@ public final class JsonRpc implements RpcHandler {
         Replies replies = new Replies(request.batch());
         for (Entry entry : request.entries()) {
             if (!entry.isNotification()) {
-                replies.error(entry.id(), null, refusal);
+                replies.error(entry.id(), refusal);
             }
         }
         return replies.finish();

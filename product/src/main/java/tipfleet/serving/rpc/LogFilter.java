@@ -1,19 +1,18 @@
 package tipfleet.serving.rpc;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.serving.rpc.BlockRef.Position;
 import tipfleet.serving.rpc.BlockRef.Tag;
-import tipfleet.serving.rpc.LogsBloom.Probe;
+import tipfleet.storage.blockfile.BlockMember;
+import tipfleet.storage.ethereum.JsonSpan;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,11 +22,7 @@ import tools.jackson.databind.JsonNode;
  * @param topics what each topic must be, by position
  */
 record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf addresses, List<AnyOf> topics) {
-    private static final int MAX_TOPICS = 4;
     private static final int MAX_ALTERNATIVES = 1_000;
-
-    /** With more alternatives than this, parsing a member is the cheaper way to search it. */
-    private static final int MAX_TEXT_SEARCHES = 4;
 
     static LogFilter parse(JsonNode json) {
         if (!json.isObject()) {
@@ -40,83 +35,79 @@ record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf add
             throw new IllegalArgumentException("cannot specify both blockHash and fromBlock/toBlock");
         }
         JsonNode topics = json.path("topics");
-        if (!(topics.isArray() || Params.isAbsent(topics)) || topics.size() > MAX_TOPICS) {
-            throw new IllegalArgumentException("topics must be an array of at most " + MAX_TOPICS);
+        if (!(topics.isArray() || Params.isAbsent(topics)) || topics.size() > BlockMember.MOST_TOPICS) {
+            throw new IllegalArgumentException("topics must be an array of at most " + BlockMember.MOST_TOPICS);
         }
         return new LogFilter(
                 Params.isAbsent(hash) ? null : Params.hash(hash),
                 Params.isAbsent(from) ? Tag.LATEST : BlockRef.position(from),
                 Params.isAbsent(to) ? Tag.LATEST : BlockRef.position(to),
-                AnyOf.parse(json.path("address"), Address.BYTES),
-                topics.valueStream().map(LogFilter::topic).toList());
+                AnyOf.parse(json.path("address"), BlockMember.ADDRESS),
+                IntStream.range(0, topics.size())
+                        .mapToObj(i -> topic(topics.get(i), 1 + i))
+                        .toList());
     }
 
     /** As in geth, a null among a topic's alternatives matches anything. */
-    private static AnyOf topic(JsonNode json) {
+    private static AnyOf topic(JsonNode json, int field) {
         return json.valueStream().anyMatch(JsonNode::isNull) && json.isArray()
                 ? AnyOf.ANYTHING
-                : AnyOf.parse(json, Hash.BYTES);
+                : AnyOf.parse(json, field);
     }
 
-    boolean mayMatch(LogsBloom bloom) {
-        return !bloom.isEmpty() && addresses.mayBeIn(bloom) && topics.stream().allMatch(topic -> topic.mayBeIn(bloom));
+    boolean mayMatch(BlockMember block) {
+        return block.mayHaveLogs()
+                && addresses.mayBeIn(block)
+                && topics.stream().allMatch(topic -> topic.mayBeIn(block));
     }
 
-    /** Looks at a transaction's member as text, which is several times cheaper than parsing it. */
-    boolean mayMatch(Bytes member) {
-        byte[] folded = member.array().clone();
-        for (int i = 0; i < folded.length; i++) {
-            // Lowers the case of hex digits, and unlike toLowerCase it compiles to vector instructions.
-            folded[i] |= 0x20;
-        }
-        String text = new String(folded, ISO_8859_1);
-        return addresses.mayBeIn(text) && topics.stream().allMatch(topic -> topic.mayBeIn(text));
-    }
-
-    boolean matches(JsonNode log) {
-        JsonNode actual = log.path("topics");
-        if (actual.size() < topics.size() || !addresses.matches(log.path("address"))) {
+    boolean matches(JsonSpan log) {
+        if (!addresses.isAnything() && !addresses.matches(log.member("address"))) {
             return false;
         }
-        for (int i = 0; i < topics.size(); i++) {
-            if (!topics.get(i).matches(actual.path(i))) {
+        if (topics.isEmpty()) {
+            return true;
+        }
+        JsonSpan.Entries actual = log.member("topics").elements();
+        for (AnyOf topic : topics) {
+            if (!actual.next() || !(topic.isAnything() || topic.matches(actual.value()))) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Alternatives, by their lower-case hex. With none, anything matches. */
-    record AnyOf(Map<String, Probe> values) {
+    /** Alternatives for one field of a log: each one's lower-case hex, and its key in a block's filter. */
+    record AnyOf(Map<String, Long> values) {
         static final AnyOf ANYTHING = new AnyOf(Map.of());
 
-        static AnyOf parse(JsonNode json, int bytesEach) {
+        static AnyOf parse(JsonNode json, int field) {
             if (Params.isAbsent(json)) {
                 return ANYTHING;
             }
             if (json.size() > MAX_ALTERNATIVES) {
                 throw new IllegalArgumentException("at most " + MAX_ALTERNATIVES + " alternatives are allowed");
             }
-            Map<String, Probe> values = new HashMap<>();
+            int bytesEach = field == BlockMember.ADDRESS ? Address.BYTES : Hash.BYTES;
+            Map<String, Long> values = new HashMap<>();
             for (JsonNode value : json.isArray() ? json : List.of(json)) {
-                byte[] bytes = Hex.parse(Params.text(value), bytesEach);
-                values.put(Hex.format(bytes), Probe.of(bytes));
+                String hex = Hex.format(Hex.parse(Params.text(value), bytesEach));
+                values.put(hex, BlockMember.key(field, hex));
             }
             return new AnyOf(values);
         }
 
-        boolean matches(JsonNode value) {
-            return values.isEmpty() || values.containsKey(value.stringValue("").toLowerCase(Locale.ROOT));
+        boolean isAnything() {
+            return values.isEmpty();
         }
 
-        boolean mayBeIn(String text) {
-            return values.isEmpty()
-                    || values.size() > MAX_TEXT_SEARCHES
-                    || values.keySet().stream().anyMatch(text::contains);
+        boolean matches(JsonSpan value) {
+            String text = value.text();
+            return text != null && values.containsKey(text.toLowerCase(Locale.ROOT));
         }
 
-        boolean mayBeIn(LogsBloom bloom) {
-            return values.isEmpty() || values.values().stream().anyMatch(bloom::mayContain);
+        boolean mayBeIn(BlockMember block) {
+            return isAnything() || values.values().stream().anyMatch(block::mayHave);
         }
     }
 }

@@ -1,115 +1,58 @@
 package tipfleet.serving.rpc;
 
-import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
-
-import java.io.ByteArrayOutputStream;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ledger.BlockHeader;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.StreamWriteFeature;
+import tipfleet.serving.api.JsonOut;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectWriter;
-import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The body of one response. Results are streamed into it, and one that fails midway is replaced by its error. */
+/**
+ * The body of one response. A result that fails midway is replaced by its error. Replies have only the members that
+ * JSON-RPC 2.0 defines, since strict clients reject any other; the response's headers name the block.
+ */
 final class Replies {
-    /** Bounds the results of a whole batch, those that were written and then taken back included. */
-    static final int MAX_RESULT_BYTES = 16 << 20;
+    final Results results = new Results();
 
-    private static final ObjectWriter JSON = JsonMapper.builder()
-            .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
-            .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-            .build()
-            .writer();
-
+    private final JsonOut json = results.json;
     private final boolean batch;
-    private final Buffer buffer = new Buffer();
-    private long resultBytes;
 
     Replies(boolean batch) {
         this.batch = batch;
     }
 
-    static RpcException tooLarge() {
-        return new RpcException(
-                TOO_LARGE,
-                "response too large: over " + (MAX_RESULT_BYTES >> 20)
-                        + " MiB; ask for less at once, or page through the block with REST");
-    }
-
-    void result(JsonNode id, BlockHeader tip, Consumer<JsonGenerator> result) {
-        int start = buffer.size();
+    /** The writer puts one value in {@link #results}, or throws {@link RpcException}. */
+    void result(Request.Call call, Runnable writer) {
+        int start = begin(call.id()).length();
         try {
-            buffer.metered = true;
-            write(id, tip, out -> result.accept(out.writeName("result")));
+            results.requireRoom(0);
+            json.raw("\"result\":");
+            writer.run();
+            results.requireRoom(0);
+            json.raw("}");
         } catch (RpcException e) {
-            buffer.truncate(start);
-            error(id, tip, e);
+            results.takeBackTo(start);
+            endWith(call.method().equals("eth_getLogs") ? LogSearch.reworded(e) : e);
         }
     }
 
-    /** @param tip null for refusals and malformed calls, which name no block */
-    void error(JsonNode id, @Nullable BlockHeader tip, RpcException error) {
-        buffer.metered = false;
-        write(
-                id,
-                tip,
-                out -> out.writeObjectPropertyStart("error")
-                        .writeNumberProperty("code", error.code.number)
-                        .writeStringProperty("message", error.getMessage())
-                        .writeEndObject());
+    void error(JsonNode id, RpcException error) {
+        begin(id);
+        endWith(error);
     }
 
     /** Empty when there were only notifications. */
     byte[] finish() {
-        if (batch && buffer.size() > 0) {
-            buffer.write(']');
-        }
-        return buffer.toByteArray();
+        return json.raw(batch && json.length() > 0 ? "]" : "").toBytes();
     }
 
-    private void write(JsonNode id, @Nullable BlockHeader tip, Consumer<JsonGenerator> outcome) {
-        if (batch) {
-            buffer.write(buffer.size() == 0 ? '[' : ',');
-        }
-        try (JsonGenerator out = JSON.createGenerator(buffer)) {
-            out.writeStartObject().writeStringProperty("jsonrpc", "2.0");
-            out.writeName("id").writeTree(id);
-            if (tip != null) {
-                out.writeObjectPropertyStart("block")
-                        .writeNumberProperty("height", tip.height())
-                        .writeStringProperty("hash", tip.hash().toString())
-                        .writeEndObject();
-            }
-            outcome.accept(out);
-            out.writeEndObject();
-        }
+    private JsonOut begin(JsonNode id) {
+        json.raw(!batch ? "" : json.length() == 0 ? "[" : ",").raw("{\"jsonrpc\":\"2.0\",\"id\":");
+        return (id.isInt()
+                        ? json.number(id.intValue())
+                        : json.raw(JsonMapper.shared().writeValueAsBytes(id)))
+                .raw(",");
     }
 
-    private final class Buffer extends ByteArrayOutputStream {
-        boolean metered;
-
-        Buffer() {
-            super(256);
-        }
-
-        @Override
-        public synchronized void write(byte[] bytes, int offset, int length) {
-            if (metered) {
-                resultBytes += length;
-                if (resultBytes > MAX_RESULT_BYTES) {
-                    // Closing the generator flushes again, and must not throw a second time.
-                    metered = false;
-                    throw tooLarge();
-                }
-            }
-            super.write(bytes, offset, length);
-        }
-
-        void truncate(int size) {
-            count = size;
-        }
+    private void endWith(RpcException error) {
+        json.raw("\"error\":{\"code\":").number(error.code.number);
+        json.raw(",\"message\":").text(String.valueOf(error.getMessage())).raw("}}");
     }
 }

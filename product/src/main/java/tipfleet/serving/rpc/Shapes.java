@@ -1,18 +1,16 @@
 package tipfleet.serving.rpc;
 
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.serving.api.JsonOut;
+import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.ethereum.BlockExtras;
-import tipfleet.storage.ethereum.Quantity;
+import tipfleet.storage.ethereum.JsonSpan;
 import tipfleet.storage.ethereum.TransactionExtras;
+import tipfleet.storage.ethereum.TransactionMember;
 import tipfleet.storage.store.StoredTransaction;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Blocks, transactions, receipts and logs as the execution API specification shapes them: the ledger's own fields, then
@@ -26,124 +24,174 @@ final class Shapes {
     /** No transaction or receipt is shorter: this much is hashes, an address and the names of required fields. */
     static final int LEAST_BYTES = 350;
 
-    private static final String ZERO_ADDRESS = "0x" + "00".repeat(20);
-    private static final String ZERO_HASH = "0x" + "00".repeat(32);
+    /** The bloom of no logs. */
+    static final String EMPTY_BLOOM = hex("00", 256);
 
-    private Shapes() {}
+    /** Stands in for a bloom that was not published: it rules nothing out. */
+    private static final String FULL_BLOOM = hex("ff", 256);
 
-    /** Every field of a block but its transactions, into an open object. */
-    static void headerFields(BlockHeader block, Bytes member, JsonGenerator out) {
-        out.writeStringProperty("number", Quantity.format(block.height()))
-                .writeStringProperty("hash", block.hash().toString())
-                .writeStringProperty("parentHash", block.parent().toString())
-                .writeStringProperty("timestamp", Quantity.format(block.time()));
-        JsonNode header = BlockExtras.read(member).header();
-        String gas = Quantity.format(block.transactionCount());
-        Extras.write(header, BlockExtras.DERIVED, out)
+    private static final String ZERO = "\"0x0\"";
+    private static final String ONE = "\"0x1\"";
+    private static final String ZERO_ADDRESS = hex("00", 20);
+    private static final String ZERO_HASH = hex("00", 32);
+
+    private static final Names HEADER = new Names(
+            BlockExtras.DERIVED,
+            "sha3Uncles miner stateRoot transactionsRoot receiptsRoot logsBloom difficulty gasLimit gasUsed extraData"
+                    + " mixHash nonce size uncles");
+    private static final Names TRANSACTION =
+            new Names(TransactionExtras.DERIVED_IN_TRANSACTION, "type gas gasPrice v r s");
+    private static final Names RECEIPT = new Names(
+            TransactionExtras.DERIVED_IN_RECEIPT,
+            "type gasUsed cumulativeGasUsed effectiveGasPrice contractAddress logsBloom");
+    private static final Names LOG = new Names(TransactionExtras.DERIVED_IN_LOG, "");
+
+    private final Results results;
+    private final JsonOut json;
+
+    Shapes(Results results) {
+        this.results = results;
+        this.json = results.json;
+    }
+
+    /** Opens a block's object, with every field but its transactions. */
+    void openHeader(BlockHeader block, BlockMember member) {
+        json.raw("{\"number\":").quantity(block.height());
+        json.raw(",\"hash\":").hex(block.hash());
+        json.raw(",\"parentHash\":").hex(block.parent());
+        json.raw(",\"timestamp\":").quantity(block.time());
+        Runnable gas = () -> json.quantity(block.transactionCount());
+        new Published(member.header(), HEADER)
                 .orElse("sha3Uncles", ZERO_HASH)
                 .orElse("miner", ZERO_ADDRESS)
                 .orElse("stateRoot", ZERO_HASH)
                 .orElse("transactionsRoot", ZERO_HASH)
                 .orElse("receiptsRoot", ZERO_HASH)
-                .orElse("logsBloom", member.isEmpty() ? LogsBloom.EMPTY : LogsBloom.FULL)
-                .orElse("difficulty", "0x0")
+                .orElse("logsBloom", member.isAbsent() ? EMPTY_BLOOM : FULL_BLOOM)
+                .orElse("difficulty", ZERO)
                 .orElse("gasLimit", gas)
                 .orElse("gasUsed", gas)
-                .orElse("extraData", "0x")
+                .orElse("extraData", "\"0x\"")
                 .orElse("mixHash", ZERO_HASH)
-                .orElse("nonce", "0x0000000000000000")
-                .orElse("size", "0x0");
-        if (!header.has("uncles")) {
-            out.writeArrayPropertyStart("uncles").writeEndArray();
-        }
+                .orElse("nonce", "\"0x0000000000000000\"")
+                .orElse("size", ZERO)
+                .orElse("uncles", "[]");
     }
 
-    static void transaction(StoredTransaction stored, TransactionExtras extras, JsonGenerator out) {
+    void transaction(StoredTransaction stored, TransactionMember member) {
         Transaction transaction = stored.transaction();
-        startAt(stored, "hash", out);
-        out.writeStringProperty("blockTimestamp", Quantity.format(stored.block().time()));
-        parties(transaction, out);
-        out.writeStringProperty("value", Quantity.format(transaction.value().toBigInteger()))
-                .writeStringProperty("nonce", Quantity.format(transaction.nonce()))
-                .writeStringProperty("input", transaction.data().toString());
-        Extras.write(extras.transaction(), TransactionExtras.DERIVED_IN_TRANSACTION, out)
-                .orElse("type", "0x0")
-                .orElse("gas", "0x1")
-                .orElse("gasPrice", fee(transaction))
-                .orElse("v", "0x0")
-                .orElse("r", "0x0")
-                .orElse("s", "0x0");
-        out.writeEndObject();
+        results.requireRoom(
+                2L * transaction.data().length() + member.transaction().length());
+        openAt(stored, ",\"hash\":");
+        json.raw(",\"blockTimestamp\":").quantity(stored.block().time());
+        parties(transaction);
+        json.raw(",\"value\":").quantity(transaction.value());
+        json.raw(",\"nonce\":").quantity(transaction.nonce());
+        json.raw(",\"input\":").hex(transaction.data());
+        new Published(member.transaction(), TRANSACTION)
+                .orElse("type", ZERO)
+                .orElse("gas", ONE)
+                .orElse("gasPrice", () -> json.quantity(transaction.fee()))
+                .orElse("v", ZERO)
+                .orElse("r", ZERO)
+                .orElse("s", ZERO);
+        json.raw("}");
     }
 
-    static void receipt(StoredTransaction stored, TransactionExtras extras, JsonGenerator out) {
+    void receipt(StoredTransaction stored, TransactionMember member) {
         Transaction transaction = stored.transaction();
-        startAt(stored, "transactionHash", out);
-        parties(transaction, out);
+        results.requireRoom((long) member.receipt().length() + member.logs().length());
+        openAt(stored, ",\"transactionHash\":");
+        parties(transaction);
         // Before the Byzantium fork, a receipt had a state root in place of a status.
-        if (!extras.receipt().hasNonNull("root")) {
-            out.writeStringProperty("status", transaction.succeeded() ? "0x1" : "0x0");
+        if (member.receipt().member("root").isMissingOrNull()) {
+            json.raw(",\"status\":").raw(transaction.succeeded() ? ONE : ZERO);
         }
-        Extras.write(extras.receipt(), TransactionExtras.DERIVED_IN_RECEIPT, out)
-                .orElse("type", "0x0")
-                .orElse("gasUsed", "0x1")
-                .orElse("cumulativeGasUsed", Quantity.format(stored.index() + 1L))
-                .orElse("effectiveGasPrice", fee(transaction))
-                .orElse("contractAddress", null)
-                .orElse("logsBloom", extras.logs().isEmpty() ? LogsBloom.EMPTY : LogsBloom.FULL);
-        out.writeArrayPropertyStart("logs");
-        extras.logs().forEach(log -> log(stored, log, out));
-        out.writeEndArray().writeEndObject();
+        new Published(member.receipt(), RECEIPT)
+                .orElse("type", ZERO)
+                .orElse("gasUsed", ONE)
+                .orElse("cumulativeGasUsed", () -> json.quantity(stored.index() + 1L))
+                .orElse("effectiveGasPrice", () -> json.quantity(transaction.fee()))
+                .orElse("contractAddress", "null")
+                .orElse("logsBloom", () -> json.raw(member.logs().elements().next() ? FULL_BLOOM : EMPTY_BLOOM));
+        json.raw(",\"logs\":[");
+        for (JsonSpan.Entries log = member.logs().elements(); log.next(); ) {
+            json.separate();
+            log(stored, log.value(), false);
+        }
+        json.raw("]}");
     }
 
-    static void log(StoredTransaction stored, JsonNode log, JsonGenerator out) {
-        startAt(stored, "transactionHash", out);
-        out.writeStringProperty("blockTimestamp", Quantity.format(stored.block().time()))
-                .writeBooleanProperty("removed", false);
-        copy(log, TransactionExtras.DERIVED_IN_LOG, out);
-        out.writeEndObject();
+    void log(StoredTransaction stored, JsonSpan log, boolean removed) {
+        results.requireRoom(log.length());
+        openAt(stored, ",\"transactionHash\":");
+        json.raw(",\"blockTimestamp\":").quantity(stored.block().time());
+        json.raw(removed ? ",\"removed\":true" : ",\"removed\":false");
+        var _ = new Published(log, LOG);
+        json.raw("}");
     }
 
     /** Opens an object with the transaction's place and hash. */
-    private static void startAt(StoredTransaction stored, String hashField, JsonGenerator out) {
-        out.writeStartObject()
-                .writeStringProperty("blockHash", stored.block().hash().toString())
-                .writeStringProperty(
-                        "blockNumber", Quantity.format(stored.block().height()))
-                .writeStringProperty("transactionIndex", Quantity.format(stored.index()))
-                .writeStringProperty(hashField, stored.transaction().hash().toString());
+    private void openAt(StoredTransaction stored, String hashField) {
+        json.raw("{\"blockHash\":").hex(stored.block().hash());
+        json.raw(",\"blockNumber\":").quantity(stored.block().height());
+        json.raw(",\"transactionIndex\":").quantity(stored.index());
+        json.raw(hashField).hex(stored.transaction().hash());
     }
 
-    private static void parties(Transaction transaction, JsonGenerator out) {
-        Address to = transaction.to();
-        out.writeStringProperty("from", transaction.from().toString())
-                .writeStringProperty("to", to == null ? null : to.toString());
+    private void parties(Transaction transaction) {
+        json.raw(",\"from\":").hex(transaction.from());
+        json.raw(",\"to\":").hexOrNull(transaction.to());
     }
 
-    private static String fee(Transaction transaction) {
-        return Quantity.format(transaction.fee().toBigInteger());
+    private static String hex(String pair, int count) {
+        return "\"0x" + pair.repeat(count) + '"';
     }
 
-    private static void copy(JsonNode published, Set<String> derived, JsonGenerator out) {
-        for (Map.Entry<String, JsonNode> field : published.properties()) {
-            if (!derived.contains(field.getKey())) {
-                out.writeName(field.getKey()).writeTree(field.getValue());
+    /** The names of a shape's fields that come from the ledger's own, and of those that it cannot do without. */
+    private record Names(List<String> derived, List<String> required) {
+        Names(Set<String> derived, String required) {
+            this(List.copyOf(derived), required.isEmpty() ? List.of() : List.of(required.split(" ", -1)));
+        }
+    }
+
+    /** Copies an object's published fields, which may be followed by stand-ins for the required ones that it lacks. */
+    private final class Published {
+        private final Names names;
+
+        /** A bit for each required name. */
+        private int present;
+
+        Published(JsonSpan object, Names names) {
+            this.names = names;
+            for (JsonSpan.Entries field = object.members(); field.next(); ) {
+                if (indexOf(field, names.derived()) < 0) {
+                    json.raw(",").raw(field.whole());
+                    int required = indexOf(field, names.required());
+                    present |= required < 0 ? 0 : 1 << required;
+                }
             }
         }
-    }
 
-    /** Published fields that have been written, and may be followed by stand-ins for those that they lack. */
-    private record Extras(JsonNode published, JsonGenerator out) {
-        static Extras write(JsonNode published, Set<String> derived, JsonGenerator out) {
-            copy(published, derived, out);
-            return new Extras(published, out);
+        Published orElse(String name, String standIn) {
+            return orElse(name, () -> json.raw(standIn));
         }
 
-        Extras orElse(String name, @Nullable String standIn) {
-            if (!published.has(name)) {
-                out.writeStringProperty(name, standIn);
+        Published orElse(String name, Runnable standIn) {
+            if ((present & (1 << names.required().indexOf(name))) == 0) {
+                json.raw(",\"").raw(name).raw("\":");
+                standIn.run();
             }
             return this;
+        }
+
+        private static int indexOf(JsonSpan.Entries field, List<String> names) {
+            for (int i = 0; i < names.size(); i++) {
+                if (field.isNamed(names.get(i))) {
+                    return i;
+                }
+            }
+            return -1;
         }
     }
 }

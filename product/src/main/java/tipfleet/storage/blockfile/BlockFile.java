@@ -24,8 +24,8 @@ import tipfleet.protocol.ledger.Transaction;
  * <p>Every method throws {@link DamagedFileException} rather than return bytes that fail their checksum.
  */
 public final class BlockFile {
-    /** Enough for a header's fields and bloom to take one read. */
-    private static final int USUAL_ETHEREUM_BYTES = 2048;
+    /** Enough for a header's fields and its logs' filter to take one read. */
+    private static final int USUAL_ETHEREUM_BYTES = 4096;
 
     private final BlockInfo info;
     private final Frames frames;
@@ -88,6 +88,7 @@ public final class BlockFile {
                 : new Format2Index(frames, layout, memory);
     }
 
+    /** The stored form of the member, for {@link BlockMember}. It is empty if the block has none. */
     public Bytes ethereum() throws IOException {
         ByteBuffer payload = frames.read(layout().ethereum(), USUAL_ETHEREUM_BYTES);
         return Bytes.read(payload, payload.remaining());
@@ -147,7 +148,7 @@ public final class BlockFile {
                 header.time(),
                 transactions,
                 accountsAsPublished(),
-                ethereum());
+                new BlockMember(ethereum()).published());
     }
 
     private List<Account> accountsAsPublished() throws IOException {

@@ -3,6 +3,7 @@ package tipfleet.storage.blockfile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 
 /** Writes one block in the {@link Layout} of a block file. The formats differ in their transactions and indexes. */
@@ -20,7 +21,10 @@ abstract sealed class Encoder permits Format1Encoder, Format2Encoder {
 
     /** The bound must cover the transactions' frames and positions, and the indexes apart from their fixed parts. */
     Encoder(Block block, long sizeBound) {
-        long bytes = sizeBound + 1024 + block.ethereum().length();
+        long bytes = sizeBound
+                + 1024
+                + BlockMember.LARGEST_OVERHEAD
+                + block.ethereum().length();
         if (bytes > LARGEST_FILE) {
             throw new InvalidBlockException("transactions", "the block's file would be over 2 GB");
         }
@@ -34,6 +38,9 @@ abstract sealed class Encoder permits Format1Encoder, Format2Encoder {
     /** Writes the frame of the transaction with that index, and returns its position. */
     abstract int writeTransaction(int index);
 
+    /** The payload of the {@code ethereum} frame. */
+    abstract Bytes storedMember();
+
     /** Writes all that follows the {@code ethereum} frame, which is at that position. */
     abstract Layout writeIndexes(int ethereum);
 
@@ -43,7 +50,7 @@ abstract sealed class Encoder permits Format1Encoder, Format2Encoder {
             positions[i] = writeTransaction(i);
         }
         positions[transactions.size()] = frames.position();
-        frames.begin().put(block.ethereum().array());
+        frames.begin().put(storedMember().array());
         Layout layout = writeIndexes(frames.end());
 
         out.flip();

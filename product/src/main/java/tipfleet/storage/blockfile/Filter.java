@@ -21,6 +21,10 @@ final class Filter {
         return new Filter(ByteBuffer.allocate((count / KEYS_PER_WORD + 1) * Long.BYTES));
     }
 
+    int sizeBytes() {
+        return words.capacity();
+    }
+
     void write(ByteBuffer out) {
         out.put(words.duplicate());
     }

@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 
@@ -24,6 +25,11 @@ final class Format1Encoder extends Encoder {
         Fields.putVarint(frames.begin(), index);
         Fields.putTransaction(out, transactions.get(index), Amounts::putAsDigits);
         return frames.end();
+    }
+
+    @Override
+    Bytes storedMember() {
+        return block.ethereum();
     }
 
     @Override

@@ -3,6 +3,7 @@ package tipfleet.storage.blockfile;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 
 /** Writes the format of every new block. {@link Format2Index} describes its indexes. */
@@ -17,6 +18,11 @@ final class Format2Encoder extends Encoder {
         Fields.putVarint(frames.begin(Fields.varintSize(index) + Fields.size(transaction)), index);
         Fields.putTransaction(out, transaction);
         return frames.end();
+    }
+
+    @Override
+    Bytes storedMember() {
+        return BlockMember.store(block);
     }
 
     @Override

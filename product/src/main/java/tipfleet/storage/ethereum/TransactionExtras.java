@@ -5,7 +5,6 @@ import tipfleet.protocol.ledger.Bytes;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -37,23 +36,11 @@ public record TransactionExtras(JsonNode transaction, JsonNode receipt, JsonNode
     public static final Set<String> DERIVED_IN_LOG =
             Set.of("blockHash", "blockNumber", "blockTimestamp", "transactionIndex", "transactionHash", "removed");
 
-    public static final TransactionExtras NONE =
-            new TransactionExtras(MissingNode.getInstance(), MissingNode.getInstance(), MissingNode.getInstance());
-
     public static TransactionExtras of(ObjectNode transaction, ObjectNode receipt) {
         ArrayNode logs = receipt.arrayNode();
         receipt.path("logs").forEach(log -> logs.add(without(log.asObject(), DERIVED_IN_LOG)));
         return new TransactionExtras(
                 without(transaction, DERIVED_IN_TRANSACTION), without(receipt, DERIVED_IN_RECEIPT), logs);
-    }
-
-    public static TransactionExtras read(Bytes member) {
-        if (member.isEmpty()) {
-            return NONE;
-        }
-        JsonNode json = JsonMapper.shared().readTree(member.array());
-        JsonNode logs = json.path("logs");
-        return new TransactionExtras(json.path("transaction"), json.path("receipt"), logs.isArray() ? logs : NONE.logs);
     }
 
     public Bytes toBytes() {

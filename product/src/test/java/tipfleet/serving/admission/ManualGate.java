@@ -7,6 +7,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.serving.api.ListSnapshot;
@@ -28,6 +29,9 @@ public final class ManualGate implements TipGate {
     public final BlockingQueue<Consumer<Admission>> held = new LinkedBlockingQueue<>();
     public volatile Mode mode = Mode.LEASE;
 
+    /** For the tips to come. */
+    public volatile Finality marks = Finality.NONE;
+
     private final List<ListSnapshot> snapshots = new CopyOnWriteArrayList<>();
     private volatile Admitted current;
 
@@ -35,7 +39,7 @@ public final class ManualGate implements TipGate {
         ListSnapshot snapshot = new ListSnapshot(List.of(chain));
         snapshots.add(snapshot);
         BlockInfo block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
-        current = new Admitted(new Tip(snapshots.size(), block, chain[0].height()), snapshot);
+        current = new Admitted(new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot);
         return snapshot;
     }
 

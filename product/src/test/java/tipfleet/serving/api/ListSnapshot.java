@@ -54,7 +54,7 @@ public final class ListSnapshot implements Snapshot {
 
     @Override
     public Bytes ethereum(BlockHeader block) {
-        return Bytes.EMPTY;
+        return chain.get((int) (block.height() - chain.getFirst().height())).ethereum();
     }
 
     @Override
@@ -89,8 +89,7 @@ public final class ListSnapshot implements Snapshot {
     public void history(
             Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
         boolean _ = allTransactions()
-                .filter(item -> address.equals(item.transaction().from())
-                        || address.equals(item.transaction().to()))
+                .filter(item -> item.transaction().parties().contains(address))
                 .filter(item -> item.block().height() < beforeHeight
                         || (item.block().height() == beforeHeight && item.index() < beforeIndex))
                 .limit(limit)

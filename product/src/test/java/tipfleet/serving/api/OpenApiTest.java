@@ -7,12 +7,15 @@ import static tipfleet.serving.api.Sample.A8;
 import static tipfleet.serving.api.Sample.A9;
 import static tipfleet.serving.api.Sample.ALICE;
 import static tipfleet.serving.api.Sample.B9;
+import static tipfleet.serving.api.Sample.WITH_LOGS;
 
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.ManualGate.Mode;
+import tipfleet.serving.api.Cursor.ListName;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 
@@ -27,7 +30,8 @@ class OpenApiTest {
 
     @Test
     void everyDocumentedResponseIsSentAndFitsItsSchema() throws IOException {
-        Cursor abandoned = new Cursor(BlockName.of(B9.header()), 0);
+        replica.gate.moveTo(A7, A8, WITH_LOGS);
+        Hash paid = WITH_LOGS.transactions().getFirst().hash();
         List<String> targets = List.of(
                 "/v1/tip",
                 "/v1/blocks/8",
@@ -35,9 +39,26 @@ class OpenApiTest {
                 "/v1/blocks/x",
                 "/v1/blocks/8/transactions",
                 "/v1/blocks/99/transactions",
-                "/v1/blocks/9/transactions?cursor=" + abandoned,
+                "/v1/blocks/9/transactions?cursor=" + abandoned(ListName.BLOCK_TRANSACTIONS),
                 "/v1/blocks/8/transactions?limit=0",
-                "/v1/transactions/" + A9.transactions().getLast().hash(),
+                "/v1/tip?height=1",
+                "/v1/stream?height=1",
+                "/v1/blocks?limit=2",
+                "/v1/blocks?limit=0",
+                "/v1/blocks?cursor=" + abandoned(ListName.BLOCKS),
+                "/v1/transactions/" + A8.transactions().getLast().hash(),
+                "/v1/transactions/" + paid,
+                "/v1/transactions/" + paid + "/receipt",
+                "/v1/transactions/" + A9.hash() + "/receipt",
+                "/v1/transactions/x/receipt",
+                "/v1/transactions/" + paid + "/logs?limit=2",
+                "/v1/transactions/" + paid + "/logs?cursor=" + abandoned(ListName.logs(paid)),
+                "/v1/transactions/" + A9.hash() + "/logs",
+                "/v1/transactions/x/logs",
+                "/v1/accounts?height=8&address=" + ALICE,
+                "/v1/accounts?height=99&address=" + ALICE,
+                "/v1/accounts/" + ALICE + "?height=8",
+                "/v1/accounts/" + ALICE + "?height=99",
                 "/v1/transactions/" + A9.hash(),
                 "/v1/transactions/x",
                 "/v1/accounts?address=" + ALICE,
@@ -45,7 +66,7 @@ class OpenApiTest {
                 "/v1/accounts/" + ALICE,
                 "/v1/accounts/x",
                 "/v1/accounts/" + ALICE + "/transactions?limit=4",
-                "/v1/accounts/" + ALICE + "/transactions?cursor=" + abandoned,
+                "/v1/accounts/" + ALICE + "/transactions?cursor=" + abandoned(ListName.history(ALICE)),
                 "/v1/accounts/x/transactions",
                 "/v1/stream",
                 "/health/live",
@@ -63,7 +84,7 @@ class OpenApiTest {
             replica.gate.mode = mode;
             for (String target : targets) {
                 api.check("GET", target, replica.get(target));
-                api.check("GET", target, replica.get(target, "If-None-Match: \"" + A9.hash() + '"'));
+                api.check("GET", target, replica.get(target, "If-None-Match: \"" + WITH_LOGS.hash() + '"'));
             }
             for (String call : calls) {
                 api.check(
@@ -75,6 +96,10 @@ class OpenApiTest {
 
         assertThat(api.unseen("queries")).isEmpty();
         assertThat(api.unseen("monitoring")).isEmpty();
+    }
+
+    private static Cursor abandoned(ListName list) {
+        return new Cursor(list, BlockName.of(B9.header()), 0);
     }
 
     @Test

@@ -15,36 +15,44 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.Cursor.ListName;
 
 /** Seeded fuzzing of everything that the query port parses. */
 public class ParsingPropertiesTest {
     private static final String SEED = "20270105";
-    private static final String CURSOR = new Cursor(BlockName.of(Sample.A8.header()), 1).toString();
+    private static final BlockName A8 = BlockName.of(Sample.A8.header());
     public static final List<String> TARGETS = List.of(
             "/v1/tip",
             "/v1/blocks/8",
-            "/v1/blocks/" + Sample.A8.hash() + "/transactions?limit=2&cursor=" + CURSOR,
+            "/v1/blocks/" + Sample.A8.hash() + "/transactions?limit=2&cursor="
+                    + new Cursor(ListName.BLOCK_TRANSACTIONS, A8, 1),
             "/v1/transactions/" + Sample.A8.transactions().getFirst().hash(),
             "/v1/accounts/" + Sample.ALICE,
             "/v1/accounts?address=" + Sample.ALICE + "&address=" + Sample.BOB,
-            "/v1/accounts/" + Sample.BOB + "/transactions?cursor=" + CURSOR + "&limit=100");
+            "/v1/accounts/" + Sample.BOB + "/transactions?cursor=" + new Cursor(ListName.history(Sample.BOB), A8, 1)
+                    + "&limit=100&after=6",
+            "/v1/blocks?before=9&after=6",
+            "/v1/accounts/" + Sample.ALICE + "?height=8",
+            "/v1/transactions/" + Sample.A8.transactions().getFirst().hash() + "/logs");
 
     @Property(seed = SEED)
     void cursorIsUrlSafeAndComesBackUnchanged(@ForAll("cursors") Cursor cursor) {
         assertThat(cursor.toString()).matches("[A-Za-z0-9_-]+");
-        assertThat(Cursor.parse(cursor.toString())).isEqualTo(cursor);
+        assertThat(Cursor.parse(cursor.list(), cursor.toString())).isEqualTo(cursor);
     }
 
     @Property(seed = SEED, tries = 5000)
     void cursorWithOneCharacterWrongIsMalformed(
-            @ForAll("cursors") Cursor cursor, @ForAll @IntRange(max = 63) int at, @ForAll("characters") char wrong) {
+            @ForAll("cursors") Cursor cursor, @ForAll @IntRange(max = 65) int at, @ForAll("characters") char wrong) {
         StringBuilder text = new StringBuilder(cursor.toString());
         Assume.that(text.charAt(at) != wrong);
         text.setCharAt(at, wrong);
 
-        assertThatIllegalArgumentException().isThrownBy(() -> Cursor.parse(text.toString()));
+        assertThatIllegalArgumentException().isThrownBy(() -> Cursor.parse(cursor.list(), text.toString()));
     }
 
     @Property(seed = SEED)
@@ -52,9 +60,9 @@ public class ParsingPropertiesTest {
         Address address = new Address(high, middle, low);
         String upper = address.toString().toUpperCase(Locale.ROOT);
 
-        assertThat(Router.route(HttpMethod.GET, "/v1/accounts/" + upper)).isEqualTo(new Route.Balance(address));
+        assertThat(Router.route(HttpMethod.GET, "/v1/accounts/" + upper)).isEqualTo(new Route.Balance(address, null));
         assertThat(Router.route(HttpMethod.GET, "/v1/accounts?%61ddress=%30" + upper.substring(1)))
-                .isEqualTo(new Route.Balances(List.of(address)));
+                .isEqualTo(new Route.Balances(List.of(address), null));
     }
 
     @Property(seed = SEED, tries = 20_000)
@@ -64,7 +72,9 @@ public class ParsingPropertiesTest {
 
         switch (Router.route(HttpMethod.GET, target)) {
             case Route.Query query ->
-                assertThat(new Queries(new Bodies()).answer(query, snapshot).status())
+                assertThat(new Queries(new Bodies())
+                                .answer(query, new Admitted(new Tip(1, null, 0), snapshot))
+                                .status())
                         .isIn(Status.OK, Status.NOT_FOUND);
             case Route other ->
                 assertThat(other)
@@ -72,7 +82,7 @@ public class ParsingPropertiesTest {
                                 Route.Rejected.class,
                                 rejected -> assertThat(rejected.message())
                                         .matches(
-                                                "(no such route|(address( \\d+)?|block|transaction hash|limit|cursor|query string): ).*")
+                                                "(no such route|(address( \\d+)?|block|transaction hash|limit|cursor|height|before|after|query string): ).*")
                                         .doesNotContain("<", "\"", "\u00e9", "\0"));
         }
     }
@@ -85,7 +95,7 @@ public class ParsingPropertiesTest {
                         Arbitraries.longs().greaterOrEqual(0),
                         hashes,
                         Arbitraries.integers().greaterOrEqual(0))
-                .as((height, hash, index) -> new Cursor(new BlockName(height, hash), index));
+                .as((height, hash, index) -> new Cursor(ListName.BLOCKS, new BlockName(height, hash), index));
     }
 
     @Provide

@@ -49,7 +49,7 @@ class RenderingPropertiesTest {
         for (int step = 0; step < 6000; step++) {
             Tip tip = new Tip(step / 3000, new BlockInfo(Sample.A9.header(), 0, Sample.A9.hash()), 0);
             int key = random.nextInt(700);
-            Route.Query query = new Route.History(new Address(key, 0, 0), 25, null);
+            Route.Query query = new Route.History(new Address(key, 0, 0), Heights.ALL, 25, null);
             byte[] expected = new byte[key * 200];
             Arrays.fill(expected, (byte) (key + tip.epoch()));
 

@@ -19,12 +19,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire.Response;
+import tools.jackson.databind.JsonNode;
 
-/** The bytes of each REST answer. Replicas of different versions share a fleet, so these must never change (P1). */
+/** The bytes of each REST answer. Replicas must agree on all of them (P1). */
 class RoutesTest {
     private static final String NAMED = "{\"block\":{\"height\":9,\"hash\":\"" + A9.hash() + "\"},";
 
@@ -60,7 +62,7 @@ class RoutesTest {
     @Test
     void transactionHasItsPublishedFieldsAndItsPlace() throws IOException {
         String shape = "{'hash':'%s','from':'%s','to':%s,'value':'1500','fee':'21','nonce':%d,'status':'%s',"
-                + "'data':'0x0000','blockHeight':8,'blockHash':'%s','index':%d}";
+                + "'data':'0x0000','blockHeight':8,'blockHash':'%s','blockTime':1800000016,'index':%d}";
         Hash failed = A8.transactions().get(1).hash();
         Hash creation = A8.transactions().get(2).hash();
 
@@ -119,7 +121,7 @@ class RoutesTest {
     void aPageHolds25UnlessTold() throws IOException {
         replica.gate.moveTo(Sample.block(0, 1, Sample.hash(0), 30, 0));
 
-        assertThat(replica.get("/v1/blocks/0/transactions?limit=&cursor=&unknown=1")
+        assertThat(replica.get("/v1/blocks/0/transactions?limit=&cursor=&_unique=1")
                         .json()
                         .at("/data/items"))
                 .hasSize(25);
@@ -191,6 +193,128 @@ class RoutesTest {
                 .isEqualTo("cursor: it belongs to another block");
     }
 
+    @Test
+    void aCursorWorksOnlyInItsOwnList() throws IOException {
+        List<String> lists = List.of(
+                "/v1/blocks",
+                "/v1/blocks/9/transactions",
+                "/v1/accounts/" + ALICE + "/transactions",
+                "/v1/accounts/" + BOB + "/transactions");
+
+        for (String own : lists) {
+            String cursor = replica.get(own + "?limit=1").at("/data/next");
+            for (String list : lists) {
+                assertThat(replica.get(list + "?cursor=" + cursor).status()).isEqualTo(list.equals(own) ? 200 : 400);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "before=9, 8.1 8.0 7.1 7.0",
+        "after=7, 9.1 9.0 8.1 8.0",
+        "after=7&before=9, 8.1 8.0",
+        "after=0&before=9223372036854775807, 9.1 9.0 8.1 8.0 7.1 7.0"
+    })
+    void aHistoryKeepsToTheHeightsAskedFor(String heights, String places) throws IOException {
+        assertThat(walk("/v1/accounts/" + BOB + "/transactions?limit=1&" + heights))
+                .containsExactly(places.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"before=0", "before=7", "after=9", "after=8&before=9", "after=9&before=8"})
+    void heightsWithNothingBetweenThemGiveAnEmptyPage(String heights) throws IOException {
+        for (String list : List.of("/v1/blocks?", "/v1/accounts/" + BOB + "/transactions?")) {
+            assertThat(replica.get(list + heights).body()).isEqualTo(data("{'items':[],'next':null}"));
+        }
+    }
+
+    @Test
+    void theLatestBlocksComeNewestFirstDownToTheFirst() throws IOException {
+        Response first = replica.get("/v1/blocks?limit=2");
+        Response last = replica.get("/v1/blocks?limit=2&cursor=" + first.at("/data/next"));
+
+        assertThat(first.json().at("/data/items"))
+                .containsExactly(
+                        replica.get("/v1/blocks/9").json().get("data"),
+                        replica.get("/v1/blocks/8").json().get("data"));
+        assertThat(last.json().at("/data/items"))
+                .map(block -> block.get("height").intValue())
+                .containsExactly(7);
+        assertThat(last.json().at("/data/next").isNull()).isTrue();
+    }
+
+    @Test
+    void aPastBalanceSaysWhichBlockItIsAsOf() throws IOException {
+        String alice = "'address':'" + ALICE + "','balance':'167000','nonce':7";
+        String asOf = "'asOf':{'height':7,'hash':'" + A7.hash() + "'}";
+
+        assertThat(replica.get("/v1/accounts/" + ALICE + "?height=7").body()).isEqualTo(data("{%s,%s}", alice, asOf));
+        assertThat(replica.get("/v1/accounts?height=7&address=" + ALICE).body())
+                .isEqualTo(data("{'items':[{%s}],%s}", alice, asOf));
+        for (String height : List.of("6", "10", B9.hash().toString(), "finalized")) {
+            assertThat(replica.get("/v1/accounts/" + ALICE + "?height=" + height)
+                            .at("/error/code"))
+                    .isEqualTo("not_found");
+        }
+    }
+
+    @Test
+    void noBalanceIsGivenWhileTheStartingStateIsIncomplete() throws IOException {
+        replica.gate.marks = new Finality(null, null, 10);
+        replica.gate.moveTo(A7, A8, A9);
+        assertThat(replica.get("/v1/accounts/" + NOBODY).at("/error/code")).isEqualTo("state_incomplete");
+
+        replica.gate.moveTo(A7, A8, A9, A10);
+        assertThat(replica.get("/v1/accounts/" + NOBODY).at("/data/balance")).isEqualTo("0");
+        assertThat(replica.get("/v1/accounts?height=9&address=" + NOBODY).at("/error/code"))
+                .isEqualTo("state_incomplete");
+    }
+
+    @Test
+    void theMarkedBlocksAreThoseOfTheTip() throws IOException {
+        assertThat(replica.get("/v1/blocks/safe").status()).isEqualTo(404);
+
+        replica.gate.marks = new Finality(8L, 7L);
+        replica.gate.moveTo(A7, A8, A9, A10);
+
+        assertThat(replica.get("/v1/blocks/safe").body())
+                .isEqualTo(replica.get("/v1/blocks/8").body());
+        assertThat(replica.get("/v1/blocks/finalized").body())
+                .isEqualTo(replica.get("/v1/blocks/7").body());
+    }
+
+    @Test
+    void transfersKeepTheirOrderAndAreInEachPartysHistoryOnce() throws IOException {
+        replica.gate.moveTo(A7, A8, Sample.WITH_LOGS);
+
+        JsonNode items =
+                replica.get("/v1/accounts/" + NOBODY + "/transactions").json().at("/data/items");
+
+        assertThat(items).hasSize(1);
+        assertThat(items.at("/0/transfers").toString().replace('"', '\''))
+                .isEqualTo(
+                        "[{'asset':'%s','from':'%s','to':'%s','value':'2'},{'asset':null,'from':'%s','to':'%s','value':'1'}]"
+                                .formatted(BOB, ALICE, NOBODY, BOB, NOBODY));
+    }
+
+    @Test
+    void aReceiptCountsItsLogsAndTheyComeInPages() throws IOException {
+        replica.gate.moveTo(A7, A8, Sample.WITH_LOGS);
+        String transaction =
+                "/v1/transactions/" + Sample.WITH_LOGS.transactions().getFirst().hash();
+
+        Response receipt = replica.get(transaction + "/receipt");
+        Response first = replica.get(transaction + "/logs?limit=2");
+        Response last = replica.get(transaction + "/logs?limit=2&cursor=" + first.at("/data/next"));
+
+        assertThat(receipt.json().at("/data/logCount").intValue()).isEqualTo(3);
+        assertThat(receipt.at("/data/ethereum/gasUsed")).isEqualTo("0x5208");
+        assertThat(first.json().findValuesAsString("logIndex")).containsExactly("0x0", "0x1");
+        assertThat(last.json().findValuesAsString("logIndex")).containsExactly("0x2");
+        assertThat(last.json().at("/data/next").isNull()).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -205,6 +329,12 @@ class RoutesTest {
                 "/v1/accounts | address: expected 1 to 100, not 0",
                 "/v1/accounts?address=0x0000000000000000000000000000000000000000&address= | address 2: expected 0x",
                 "/v1/accounts?address=%<script> | query string: a % is not followed",
+                "/v1/blocks/8/transactions?order=asc | query string: unknown parameter; this route takes limit, cursor",
+                "/v1/tip?<script>=1 | query string: unknown parameter; this route takes none",
+                "/v1/accounts/0x0000000000000000000000000000000000000000?block=1 | query string: unknown parameter",
+                "/v1/accounts/0x0000000000000000000000000000000000000000?height= | height: expected a height",
+                "/v1/blocks?before=-1 | before: expected a height",
+                "/v1/blocks/safe/transactions | block: expected a height",
                 "/v1/blocks/8/transactions?limit=0 | limit: expected 1 to 100",
                 "/v1/blocks/8/transactions?limit=101 | limit: expected 1 to 100",
                 "/v1/blocks/8/transactions?limit=1&limit=2 | limit: given more than once",
@@ -223,7 +353,8 @@ class RoutesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"/", "/v1/fleet", "/v1/blocks", "/v1/tip/", "/v1/blocks/8/uncles", "/v1/settled", "*"})
+    @ValueSource(
+            strings = {"/", "/v1/fleet", "/v1/transactions", "/v1/tip/", "/v1/blocks/8/uncles", "/v1/settled", "*"})
     void unknownRouteDoesNotLookLikeALedgerAnswer(String target) throws IOException {
         Response response = replica.get(target);
 

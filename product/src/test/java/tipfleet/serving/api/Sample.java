@@ -1,6 +1,8 @@
 package tipfleet.serving.api;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -9,6 +11,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.protocol.ledger.Transfer;
 
 /**
  * A small ledger in which Alice pays Bob three times a block.
@@ -29,10 +32,35 @@ public final class Sample {
     public static final Block A10 = block(10, 0xaa, A9.hash(), 3, 2);
     public static final Block B9 = block(9, 0xb9, A8.hash(), 3, 2);
 
+    /** Another child of A8, whose one transaction has three logs and makes two transfers to NOBODY. */
+    public static final Block WITH_LOGS = withLogs();
+
     private Sample() {}
 
     public static Hash hash(int repeatedByte) {
         return Hash.parse("0x" + "%02x".formatted(repeatedByte).repeat(32));
+    }
+
+    private static Block withLogs() {
+        String logs = IntStream.range(0, 3)
+                .mapToObj(i -> "{'address':'%s','data':'0x','logIndex':'0x%d','topics':[]}".formatted(BOB, i))
+                .collect(Collectors.joining(","));
+        Transaction transaction = new Transaction(
+                hash(0x10),
+                ALICE,
+                BOB,
+                Amount.ZERO,
+                Amount.of(21),
+                0,
+                true,
+                Bytes.EMPTY,
+                json("{'logs':[" + logs + "],'receipt':{'gasUsed':'0x5208'}}"),
+                List.of(new Transfer(BOB, ALICE, NOBODY, Amount.of(2)), new Transfer(null, BOB, NOBODY, Amount.of(1))));
+        return new Block(9, hash(0xc9), A8.hash(), 1_800_000_018, List.of(transaction), List.of(), json("{}"));
+    }
+
+    private static Bytes json(String singleQuoted) {
+        return Bytes.wrap(singleQuoted.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     }
 
     public static Block block(long height, int name, Hash parent, int payments, int dataBytes) {

@@ -74,7 +74,7 @@ class ForwardingTest {
     @Test
     void pipelinedRequestsGoOneAtATimeAndKeepTheirOrderHoweverSoonTheyAreAnswered() throws Exception {
         Wire client = send(request("GET", "/health/live")
-                + request("GET", "/v1/tip?refuse")
+                + request("GET", "/v1/tip?_refuse")
                 + request("GET", "/v1/blocks/1")
                 + request("GET", "/v1/blocks/x")
                 + request("GET", "/v1/blocks/2", "Connection: close"));
@@ -111,18 +111,18 @@ class ForwardingTest {
 
     @Test
     void targetLosesItsAuthority() throws Exception {
-        send(request("HEAD", "http://elsewhere:1/v1/tip?x=%01"));
+        send(request("HEAD", "http://elsewhere:1/v1/tip?_x=%01"));
 
         Taken taken = forwarder.next();
         reply(taken, Recipient::refused);
 
-        assertThat(taken.call()).extracting(Call::method, Call::target).containsExactly("HEAD", "/v1/tip?x=%01");
+        assertThat(taken.call()).extracting(Call::method, Call::target).containsExactly("HEAD", "/v1/tip?_x=%01");
     }
 
     @Test
     void controlCharactersAreNeverForwarded() throws IOException {
         for (char control = 0; control < ' '; control++) {
-            assertThat(send(request("GET", "/v1/tip?x=a" + control + "b"))
+            assertThat(send(request("GET", "/v1/tip?_x=a" + control + "b"))
                             .read()
                             .status())
                     .isEqualTo(400);
@@ -158,7 +158,7 @@ class ForwardingTest {
 
     @Test
     void refusedStreamEndsItsConnection() throws IOException {
-        assertThat(send(request("GET", "/v1/stream?refuse")).readAll())
+        assertThat(send(request("GET", "/v1/stream?_refuse")).readAll())
                 .extracting(Response::status)
                 .containsExactly(503);
     }

@@ -3,13 +3,16 @@ package tipfleet.serving.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.rpc.RpcFixture.JSON;
-import static tipfleet.serving.rpc.RpcFixture.blockHash;
 import static tipfleet.serving.rpc.RpcFixture.bytes;
 import static tipfleet.serving.rpc.RpcFixture.json;
 import static tipfleet.serving.rpc.RpcFixture.payment;
 import static tipfleet.serving.rpc.RpcFixture.request;
+import static tipfleet.serving.rpc.RpcFixture.transactionHash;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,10 +27,10 @@ class EnvelopeTest {
     private final RpcFixture rpc = new RpcFixture().addEmpty(3);
 
     @Test
-    void aReplyNamesTheTip() {
+    void aReplyHasOnlyTheMembersThatJsonRpcDefines() {
         assertThat(rpc.reply(request("eth_blockNumber", "")))
-                .isEqualTo(json("{'jsonrpc':'2.0','id':1,'block':{'height':102,'hash':'%s'},'result':'0x66'}"
-                        .formatted(blockHash(102))));
+                .isEqualTo(json("{'jsonrpc':'2.0','id':1,'result':'0x66'}"));
+        assertThat(rpc.post(request("eth_blockNumber", "")).namesBlock()).isTrue();
     }
 
     @Test
@@ -42,7 +45,6 @@ class EnvelopeTest {
         assertThat(replies)
                 .map(reply -> reply.at("/error/code").intValue(0))
                 .containsExactly(-32602, -32600, -32602, 0);
-        assertThat(replies).map(reply -> reply.at("/block/height").intValue(0)).containsExactly(102, 0, 102, 102);
     }
 
     @ParameterizedTest
@@ -102,10 +104,36 @@ class EnvelopeTest {
         Reply reply = rpc.post(batchOf(60, request("eth_getBlockByNumber", "'latest',true")));
 
         JsonNode replies = JSON.readTree(reply.body());
-        assertThat(reply.body().length).isLessThan(Replies.MAX_RESULT_BYTES + 20_000);
+        assertThat(reply.body().length).isLessThan(Results.MAX_BYTES + 20_000);
         assertThat(replies).hasSize(60);
         assertThat(replies.get(0).at("/result/transactions")).hasSize(1_000);
         assertThat(replies.get(59).at("/error/code").intValue()).isEqualTo(-32003);
+    }
+
+    @Test
+    void aBatchThatHasUsedUpItsBudgetReadsNoMore() {
+        String padding = "{'other':'" + "0".repeat(8 << 20) + "'}";
+        RpcFixture heavy = new RpcFixture().add("{}", List.of(payment(1, padding)));
+
+        JsonNode replies =
+                heavy.reply(batchOf(1_000, request("eth_getTransactionReceipt", "'" + transactionHash(1) + "'")));
+
+        assertThat(replies.get(0).has("result")).isTrue();
+        assertThat(replies.get(999).at("/error/code").intValue()).isEqualTo(-32003);
+        assertThat(heavy.reads).hasValue((int) (ChainView.MAX_BYTES_READ / (8 << 20)));
+    }
+
+    @Test
+    void aReceiptOfMillionsOfEmptyLogsIsRefusedInBoundedMemory() {
+        rpc.add("{}", List.of(payment(1, "{'logs':[" + "{},".repeat(5_000_000) + "{}]}")));
+        var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        String call = request("eth_getTransactionReceipt", "'" + transactionHash(1) + "'");
+
+        long before = thread.getCurrentThreadAllocatedBytes();
+        JsonNode replies = rpc.reply(batchOf(4, call));
+
+        assertThat(replies).map(reply -> reply.at("/error/code").intValue()).containsOnly(-32003);
+        assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(200L << 20);
     }
 
     @Test

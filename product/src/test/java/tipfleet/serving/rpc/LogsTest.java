@@ -9,6 +9,7 @@ import static tipfleet.serving.rpc.RpcFixture.payment;
 import static tipfleet.serving.rpc.RpcFixture.request;
 import static tipfleet.serving.rpc.RpcFixture.transactionHash;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -92,7 +93,7 @@ class LogsTest {
 
     @Test
     void theRangeIsBoundedForACallAndForItsBatch() {
-        rpc.addEmpty(Methods.MAX_LOG_RANGE - 3);
+        rpc.addEmpty(LogSearch.MAX_RANGE - 3);
         String widest = request("eth_getLogs", "{'fromBlock':'0x64'}");
 
         assertThat(rpc.reply("[" + String.join(",", Collections.nCopies(6, widest)) + "]"))
@@ -107,13 +108,39 @@ class LogsTest {
         List<Transaction> many = LongStream.rangeClosed(0, ChainView.MAX_TRANSACTIONS_READ)
                 .mapToObj(i -> payment(i, ""))
                 .toList();
-        String oneBit = "0x" + "00".repeat(255) + "01";
+        List<Transaction> withOneLog = new ArrayList<>(many);
+        withOneLog.add(withLogs(-1, "{'address':'$B'}"));
 
-        rpc.add("", many).add("{'header':{'logsBloom':'" + oneBit + "'}}", many);
+        rpc.add("", many).add("{}", withOneLog);
 
         assertThat(rpc.result("eth_getLogs", expand("{'fromBlock':'0x64','address':'$A'}")))
                 .hasSize(2);
-        assertThat(rpc.errorCode("eth_getLogs", "{'fromBlock':'0x64'}")).isEqualTo(-32003);
+        assertThat(rpc.reply(request("eth_getLogs", "{'fromBlock':'0x64'}"))
+                        .at("/error/message")
+                        .stringValue())
+                .startsWith("block range too large");
+    }
+
+    @Test
+    void aPublishedBloomThatIsWrongHidesNothing() {
+        rpc.add(
+                "{'header':{'logsBloom':" + Shapes.EMPTY_BLOOM + "}}",
+                List.of(withLogs(4, "{'address':'$A','topics':['$X']}")));
+
+        assertThat(rpc.result("eth_getLogs", "{}")).hasSize(1);
+        assertThat(rpc.result("eth_getLogs", expand("{'address':'$A','topics':['$X']}")))
+                .hasSize(1);
+    }
+
+    @Test
+    void aResultOverTheLimitFailsInTheWordsThatMakeIndexersSplitTheirRange() {
+        Transaction large = withLogs(4, "{'data':'0x" + "0".repeat(Results.MAX_BYTES / 2) + "'}");
+        rpc.add("{}", List.of(large)).add("{}", List.of(large));
+        String search = request("eth_getLogs", "{'fromBlock':'0x64'}");
+
+        assertThat(rpc.reply("[" + search + "," + search + "]"))
+                .hasSize(2)
+                .allMatch(reply -> reply.at("/error/message").stringValue().startsWith("block range too large"));
     }
 
     private static Transaction withLogs(long number, String logs) {

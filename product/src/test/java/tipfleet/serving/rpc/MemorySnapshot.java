@@ -1,6 +1,7 @@
 package tipfleet.serving.rpc;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.Account;
@@ -12,8 +13,8 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
-/** One chain of blocks, searched from end to end. It keeps the state of every height, as a real replica might. */
-record MemorySnapshot(List<Block> chain) implements Snapshot {
+/** One chain of blocks, searched from end to end. Their {@code ethereum} members are in stored form. */
+record MemorySnapshot(List<Block> chain, AtomicInteger reads) implements Snapshot {
     @Override
     public BlockHeader header() {
         return chain.getLast().header();
@@ -40,7 +41,7 @@ record MemorySnapshot(List<Block> chain) implements Snapshot {
                 .limit(limit)
                 .mapToObj(i -> new StoredTransaction(
                         block, i, whole(block).transactions().get(i)))
-                .allMatch(wantsMore);
+                .allMatch(stored -> reads.incrementAndGet() > 0 && wantsMore.test(stored));
     }
 
     @Override

@@ -13,12 +13,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.chain.Finality;
 import tools.jackson.databind.JsonNode;
 
 class MethodsTest {
-    /** Heights 100 (0x64) to 109 (0x6d); 105 (0x69) is final. */
-    private final RpcFixture rpc =
-            new RpcFixture().add("", List.of(payment(1, ""), payment(2, ""))).addEmpty(9);
+    /** Heights 100 (0x64) to 109 (0x6d); 107 (0x6b) is safe, and 105 (0x69) is finalized. */
+    private final RpcFixture rpc = new RpcFixture()
+            .add("", List.of(payment(1, ""), payment(2, "")))
+            .addEmpty(9)
+            .mark(new Finality(107L, 105L));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
@@ -26,12 +29,14 @@ class MethodsTest {
             'latest'                                  | 0x6d
             '0x6C'                                    | 0x6c
             'finalized'                               | 0x69
-            'safe'                                    | 0x69
+            'safe'                                    | 0x6b
+            'earliest'                                | 0x64
+            '0x65'                                    | 0x65
             {'blockNumber':'0x69'}                    | 0x69
             'HASH'                                    | 0x6a
             {'blockHash':'HASH','requireCanonical':true} | 0x6a
             """)
-    void stateIsReadAtAnyBlockOfTheForkWindow(String block, String balance) {
+    void stateIsReadAtAnyBlockOfTheChain(String block, String balance) {
         String params =
                 "'" + ALICE + "'," + block.replace("HASH", blockHash(0x6a).toString());
 
@@ -41,8 +46,6 @@ class MethodsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'pending'                                 | -32002
-            '0x68'                                    | -32002
-            'earliest'                                | -32002
             '0x6e'                                    | -32001
             {'blockHash':'HASH'}                      | -32001
             '0x63'                                    | 4444
@@ -56,6 +59,15 @@ class MethodsTest {
 
         assertThat(rpc.errorCode("eth_getBalance", params)).isEqualTo(code);
         assertThat(rpc.errorCode("eth_getTransactionCount", params)).isEqualTo(code);
+    }
+
+    @Test
+    void stateBeforeTheStartingStateIsWholeIsAnError() {
+        rpc.mark(new Finality(null, null, 0x66));
+
+        assertThat(rpc.errorCode("eth_getBalance", "'" + BOB + "','0x65'")).isEqualTo(-32002);
+        assertThat(rpc.result("eth_getBalance", "'" + BOB + "','0x66'").stringValue())
+                .isEqualTo("0x0");
     }
 
     @Test
@@ -100,8 +112,8 @@ class MethodsTest {
                 .isEqualTo(json("""
             {'blockHash':'%s','blockNumber':'0x64','transactionIndex':'0x1','transactionHash':'%s',
              'from':'%s','to':'%s','status':'0x1','type':'0x0','gasUsed':'0x1','effectiveGasPrice':'0x15',
-             'cumulativeGasUsed':'0x2','contractAddress':null,'logsBloom':'%s','logs':[]}
-            """.formatted(blockHash(100), transactionHash(2), ALICE, BOB, LogsBloom.EMPTY)));
+             'cumulativeGasUsed':'0x2','contractAddress':null,'logsBloom':%s,'logs':[]}
+            """.formatted(blockHash(100), transactionHash(2), ALICE, BOB, Shapes.EMPTY_BLOOM)));
         assertThat(rpc.result("eth_getBlockReceipts", "'0x64'").get(1)).isEqualTo(receipt);
     }
 
@@ -138,16 +150,42 @@ class MethodsTest {
     }
 
     @Test
-    void theForkWindowDoesNotPassForEthereumsFinality() {
-        rpc.add("{'chainId':'0x1'}", List.of());
+    void aMarkThatTheLedgerHasNotGivenIsAnError() {
+        RpcFixture unmarked = new RpcFixture().addEmpty(100);
 
-        assertThat(rpc.errorCode("eth_getBlockByNumber", "'finalized',false")).isEqualTo(-39001);
+        assertThat(unmarked.errorCode("eth_getBlockByNumber", "'safe',false")).isEqualTo(-39001);
+        assertThat(unmarked.errorCode("eth_getBlockByNumber", "'finalized',false"))
+                .isEqualTo(-39001);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            eth_syncing                             | ""           | false
+            net_listening                           | ""           | true
+            eth_getBlockTransactionCountByNumber    | 'earliest'   | '0x2'
+            eth_getBlockTransactionCountByNumber    | '0x6e'       | null
+            eth_getBlockTransactionCountByHash      | 'HASH'       | '0x2'
+            eth_getTransactionByBlockNumberAndIndex | '0x64','0x2' | null
+            eth_getTransactionByBlockHashAndIndex   | 'HASH','0x100000000' | null
+            """)
+    void theSmallMethodsAnswer(String method, String params, String result) {
+        assertThat(rpc.result(method, params.replace("HASH", blockHash(100).toString())))
+                .isEqualTo(json(result));
     }
 
     @Test
-    void nothingIsFinalWhileTheChainIsShorterThanTheWindow() {
-        assertThat(new RpcFixture().addEmpty(2).errorCode("eth_getBlockByNumber", "'safe',false"))
-                .isEqualTo(-39001);
+    void theClientNamesItself() {
+        assertThat(rpc.result("web3_clientVersion", "").stringValue()).startsWith("tipfleet/");
+    }
+
+    @Test
+    void aTransactionIsTheSameByItsPlace() {
+        JsonNode byHash = rpc.result("eth_getTransactionByHash", "'" + transactionHash(2) + "'");
+
+        assertThat(rpc.result("eth_getTransactionByBlockNumberAndIndex", "'0x64','0x1'"))
+                .isEqualTo(byHash);
+        assertThat(rpc.result("eth_getTransactionByBlockHashAndIndex", "'" + blockHash(100) + "','0x1'"))
+                .isEqualTo(byHash);
     }
 
     @Test

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -14,6 +17,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.RpcHandler.Reply;
+import tipfleet.storage.blockfile.BlockMember;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,7 +25,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** A chain from height 100 behind a {@link JsonRpc}. After block {@code h}, Alice has a balance of {@code h}. */
 final class RpcFixture {
     static final long FIRST = 100;
-    static final int WINDOW = 4;
     static final Address ALICE = new Address(0, 0, 0xa11ce);
     static final Address BOB = new Address(0, 0, 0xb0b);
     static final JsonMapper JSON = JsonMapper.builder()
@@ -29,6 +32,10 @@ final class RpcFixture {
             .build();
 
     private final List<Block> chain = new ArrayList<>();
+    private Finality marks = Finality.NONE;
+
+    /** How many transactions the requests so far have read. */
+    final AtomicInteger reads = new AtomicInteger();
 
     static Hash blockHash(long height) {
         return new Hash(0xb, 0, 0, height);
@@ -64,8 +71,9 @@ final class RpcFixture {
     RpcFixture add(String member, List<Transaction> transactions) {
         long height = FIRST + chain.size();
         List<Account> accounts = List.of(new Account(ALICE, Amount.of(height), chain.size()));
-        chain.add(new Block(
-                height, blockHash(height), blockHash(height - 1), 2 * height, transactions, accounts, bytes(member)));
+        Function<Bytes, Block> block = ethereum -> new Block(
+                height, blockHash(height), blockHash(height - 1), 2 * height, transactions, accounts, ethereum);
+        chain.add(block.apply(BlockMember.store(block.apply(bytes(member)))));
         return this;
     }
 
@@ -76,10 +84,15 @@ final class RpcFixture {
         return this;
     }
 
+    RpcFixture mark(Finality given) {
+        marks = given;
+        return this;
+    }
+
     Reply post(byte[] body) {
-        // JSON-RPC reads only the final height from the tip; the block is the snapshot's.
-        Tip tip = new Tip(1, null, chain.getLast().height() - WINDOW);
-        return new JsonRpc().answer(body, new Admitted(tip, new MemorySnapshot(chain)));
+        // JSON-RPC reads only the marks from the tip; the block is the snapshot's.
+        Tip tip = new Tip(1, null, 0, marks);
+        return new JsonRpc().answer(body, new Admitted(tip, new MemorySnapshot(chain, reads)));
     }
 
     Reply post(String body) {

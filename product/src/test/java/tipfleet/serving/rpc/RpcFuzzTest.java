@@ -62,6 +62,10 @@ class RpcFuzzTest {
                 "eth_getTransactionReceipt",
                 "eth_getBlockReceipts",
                 "eth_getLogs",
+                "eth_getBlockTransactionCountByNumber",
+                "eth_getBlockTransactionCountByHash",
+                "eth_getTransactionByBlockNumberAndIndex",
+                "eth_getTransactionByBlockHashAndIndex",
                 "\ud800\"\n");
         Arbitrary<Object> values =
                 values("blockHash", "blockNumber", "fromBlock", "toBlock", "address", "topics", "requireCanonical");
@@ -127,7 +131,7 @@ class RpcFuzzTest {
         assertThat(replies(reply.body())).allSatisfy(one -> {
             assertThat(one.has("id")).isTrue();
             assertThat(one.has("result")).isNotEqualTo(one.at("/error/message").isString());
-            assertThat(one.has("block") || !one.has("result")).isTrue();
+            assertThat(one.propertyNames()).isSubsetOf("jsonrpc", "id", "result", "error");
         });
         assertThat(replies(new JsonRpc().refuse(body, "busy")))
                 .hasSameSizeAs(replies(reply.body()))

@@ -1,5 +1,6 @@
 package tipfleet.storage.blockfile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +61,25 @@ class BlockFileTest {
 
         assertThat(EncodedBlock.of(block).info().digest())
                 .hasToString("0x64ec98d428d3ef89448379117b04c9e10e877ff3f0cf5687625e4ed49d58455d");
+    }
+
+    @Test
+    void aBlockWithLogsStoresAFilterOfThemThatNeverChanges() throws IOException {
+        Bytes logs = Bytes.wrap("{\"logs\":[{\"address\":\"0xAB\",\"topics\":[\"0x01\"]}]}".getBytes(UTF_8));
+        Transaction logged = new Transaction(
+                PARENT, new Address(0, 0, 1), null, Amount.ZERO, Amount.ZERO, 0, true, Bytes.EMPTY, logs);
+        Bytes published = Bytes.wrap("{}".getBytes(UTF_8));
+        Block block = new Block(1, new Hash(0, 0, 0, 1), PARENT, 0, List.of(logged), List.of(), published);
+        BlockMember member = new BlockMember(BlockMember.store(block));
+
+        assertThat(roundTrip(block, folder.resolve("logs"))).isEqualTo(block);
+        assertThat(BlockMember.store(block)).hasToString("0x010000000815000023184018087b7d");
+        assertThat(member.mayHave(BlockMember.key(BlockMember.ADDRESS, "0xab"))).isTrue();
+        assertThat(member.mayHave(BlockMember.key(1, "0x01"))).isTrue();
+        assertThat(member.mayHave(BlockMember.key(2, "0x01"))).isFalse();
+        assertThat(new BlockMember(published).mayHave(BlockMember.key(2, "0x01")))
+                .as("format 1 has no filter, and rules nothing out")
+                .isTrue();
     }
 
     @Test

@@ -1,0 +1,83 @@
+package tipfleet.serving.api;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The query string of one request. A mistake throws {@link IllegalArgumentException}, whose message names the parameter
+ * and never repeats the client's text.
+ */
+final class Parameters {
+    private final Map<String, List<String>> values;
+
+    /**
+     * Refuses any name but those known. Whoever writes {@code ?heigth=5} or {@code ?order=asc} would otherwise get a true
+     * answer to another question. Names that begin with an underscore are free, for those who must make a URL unique.
+     */
+    Parameters(QueryStringDecoder target, String... known) {
+        try {
+            values = target.parameters();
+        } catch (IllegalArgumentException e) {
+            // Netty's message repeats the client's text.
+            throw new IllegalArgumentException("query string: a % is not followed by two hex digits", e);
+        }
+        for (String name : values.keySet()) {
+            if (!name.startsWith("_") && !List.of(known).contains(name)) {
+                throw new IllegalArgumentException("query string: unknown parameter; this route takes "
+                        + (known.length == 0 ? "none" : String.join(", ", known)));
+            }
+        }
+    }
+
+    static void requireNone(QueryStringDecoder target) {
+        var _ = new Parameters(target);
+    }
+
+    List<String> all(String name) {
+        return values.getOrDefault(name, List.of());
+    }
+
+    /** The parameter's value, or null if it is not given. */
+    <T> @Nullable T get(String name, Function<String, T> parser) {
+        List<String> given = all(name);
+        if (given.size() > 1) {
+            throw new IllegalArgumentException(name + ": given more than once");
+        }
+        return given.isEmpty() ? null : field(name, given.getFirst(), parser);
+    }
+
+    /** The same, but an empty value counts as absent, as templates leave it on a first page. */
+    <T> @Nullable T getUnlessEmpty(String name, Function<String, T> parser) {
+        return all(name).equals(List.of("")) ? null : get(name, parser);
+    }
+
+    static <T> T field(String name, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** ASCII digits only: {@link Long#parseLong} alone would take signs and other scripts' digits. */
+    static long number(String text, long min, long max, String expectation) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < '0' || text.charAt(i) > '9') {
+                throw new IllegalArgumentException(expectation);
+            }
+        }
+        long value;
+        try {
+            value = Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(expectation, e);
+        }
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(expectation);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,79 @@
+package tipfleet.serving.rpc;
+
+import static tipfleet.serving.rpc.RpcException.Code.INVALID_INPUT;
+import static tipfleet.serving.rpc.RpcException.Code.INVALID_PARAMS;
+import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
+
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.storage.ethereum.JsonSpan;
+import tipfleet.storage.ethereum.TransactionMember;
+
+/** One call of {@code eth_getLogs}. */
+final class LogSearch {
+    static final int MAX_RANGE = 2_000;
+
+    /** Indexers such as Ponder split their range on these words, and give up on any others. */
+    private static final String TOO_WIDE = "block range too large: ";
+
+    private final LogFilter filter;
+    private final ChainView chain;
+    private final Results results;
+    private final Shapes shapes;
+
+    LogSearch(LogFilter filter, ChainView chain, Results results) {
+        this.filter = filter;
+        this.chain = chain;
+        this.results = results;
+        this.shapes = new Shapes(results);
+    }
+
+    /** The same error, in the words for a search if it is about size. */
+    static RpcException reworded(RpcException error) {
+        return error.code == TOO_LARGE ? new RpcException(TOO_LARGE, TOO_WIDE + error.getMessage()) : error;
+    }
+
+    void run() {
+        results.json.raw("[");
+        if (filter.blockHash() == null) {
+            searchRange(chain.height(filter.from()), chain.height(filter.to()));
+        } else {
+            BlockHeader block = chain.block(new BlockRef.ByHash(filter.blockHash()));
+            if (block == null) {
+                throw new RpcException(INVALID_INPUT, "unknown block: that hash is not on the tip's chain");
+            }
+            search(block);
+        }
+        results.json.raw("]");
+    }
+
+    private void searchRange(long from, long to) {
+        if (Math.max(from, to) > chain.tip().height()) {
+            throw new RpcException(INVALID_PARAMS, "block range extends beyond current head block");
+        }
+        if (from > to) {
+            throw new RpcException(INVALID_PARAMS, "invalid block range params");
+        }
+        if (to - from >= MAX_RANGE) {
+            throw new RpcException(INVALID_PARAMS, TOO_WIDE + "at most " + MAX_RANGE + " blocks");
+        }
+        chain.countScannedBlocks(to - from + 1);
+        for (long height = from; height <= to; height++) {
+            search(chain.blockAt(height));
+        }
+    }
+
+    private void search(BlockHeader block) {
+        if (!filter.mayMatch(chain.member(block))) {
+            return;
+        }
+        chain.forEachTransaction(block, stored -> {
+            JsonSpan logs = TransactionMember.logsOf(stored.transaction().ethereum());
+            for (JsonSpan.Entries log = logs.elements(); log.next(); ) {
+                if (filter.matches(log.value())) {
+                    results.json.separate();
+                    shapes.log(stored, log.value(), false);
+                }
+            }
+        });
+    }
+}

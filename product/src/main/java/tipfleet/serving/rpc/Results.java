@@ -1,0 +1,40 @@
+package tipfleet.serving.rpc;
+
+import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
+
+import tipfleet.serving.api.JsonOut;
+
+/**
+ * Where the results of one request are written, and the bound on their size. What was written and then taken back still
+ * counts, so that a batch cannot have the same megabytes made a thousand times.
+ */
+final class Results {
+    static final int MAX_BYTES = 16 << 20;
+
+    /** A call that has the request to itself may fetch any one transaction: 16 MiB of data are 32 MiB of hex. */
+    static final int MAX_LONE_TRANSACTION_BYTES = 40 << 20;
+
+    final JsonOut json = new JsonOut();
+
+    private int limitBytes = MAX_BYTES;
+    private long takenBackBytes;
+
+    void allowOneLargeTransaction() {
+        limitBytes = MAX_LONE_TRANSACTION_BYTES;
+    }
+
+    /** Throws unless that many more bytes would fit. */
+    void requireRoom(long bytes) {
+        if (takenBackBytes + json.length() + bytes > limitBytes) {
+            throw new RpcException(
+                    TOO_LARGE,
+                    "response too large: over " + (limitBytes >> 20)
+                            + " MiB; ask for less at once, or for one block in a request of its own");
+        }
+    }
+
+    void takeBackTo(int length) {
+        takenBackBytes += json.length() - length;
+        json.truncate(length);
+    }
+}

@@ -1,0 +1,131 @@
+package tipfleet.storage.blockfile;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.storage.ethereum.JsonSpan;
+import tipfleet.storage.ethereum.TransactionMember;
+
+/**
+ * A block's {@code ethereum} member as it is stored: the published JSON, after a filter of the addresses and topics in
+ * the block's logs. A search skips blocks by that filter, which we computed, and never by the published {@code
+ * logsBloom}, which nobody may have checked. It grows with the logs, while a header's 2,048 bits fill up on a busy chain.
+ *
+ * <pre>
+ * 1 | the filter's size (4) | filter | JSON        or the JSON alone, which then rules nothing out
+ * </pre>
+ */
+public final class BlockMember {
+    /** The field of a log that is its address. Topics are fields 1 to 4. */
+    public static final int ADDRESS = 0;
+
+    public static final int MOST_TOPICS = 4;
+
+    private static final byte FILTERED = 1;
+    private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+    /** The filter is read with every receipt, so it stops growing at 16 KiB. */
+    private static final int MOST_KEYS = 8192;
+
+    static final int LARGEST_OVERHEAD = PREFIX_BYTES + 2 * MOST_KEYS + Long.BYTES;
+
+    /** Stands for "some log", so that a search with no conditions can skip a block too. */
+    private static final long ANY_LOG = Mix.fold(0, -1);
+
+    private final JsonSpan json;
+    private final @Nullable Filter logs;
+
+    /** Takes what {@link BlockFile#ethereum} gave. */
+    public BlockMember(Bytes stored) {
+        ByteBuffer in = ByteBuffer.wrap(stored.array());
+        int filterBytes = !stored.isEmpty() && in.get() == FILTERED ? in.getInt() : 0;
+        logs = filterBytes == 0 ? null : new Filter(in.limit(PREFIX_BYTES + filterBytes));
+        json = JsonSpan.of(stored.array(), filterBytes == 0 ? 0 : in.limit());
+    }
+
+    /** The stored form of the block's member. Only a block with logs or a {@code logsBloom} gets a filter. */
+    public static Bytes store(Block block) {
+        Bytes published = block.ethereum();
+        Set<Long> keys = published.isEmpty() ? Set.of() : keys(block);
+        if (keys.isEmpty()
+                && JsonSpan.of(published.array(), 0)
+                        .member("header")
+                        .member("logsBloom")
+                        .isMissing()) {
+            return published;
+        }
+        Filter filter = Filter.forKeys(Math.min(keys.size(), MOST_KEYS));
+        keys.forEach(filter::add);
+        ByteBuffer out = ByteBuffer.allocate(PREFIX_BYTES + filter.sizeBytes() + published.length());
+        filter.write(out.put(FILTERED).putInt(filter.sizeBytes()));
+        return Bytes.wrap(out.put(published.array()).array());
+    }
+
+    /** What the filter holds for a log with that text in that field. Hex of either case gives the same key. */
+    public static long key(int field, String text) {
+        long key = Mix.fold(field, text.length());
+        for (int from = 0; from < text.length(); from += Long.BYTES) {
+            long word = 0;
+            for (int at = from; at < Math.min(from + Long.BYTES, text.length()); at++) {
+                word = word << Byte.SIZE | ((text.charAt(at) | 0x20) & 0xFF);
+            }
+            key = Mix.fold(key, word);
+        }
+        return key;
+    }
+
+    /** Whether the block was published with no member. Then its transactions' members do not count either. */
+    public boolean isAbsent() {
+        return json.isMissing();
+    }
+
+    public JsonSpan chainId() {
+        return json.member("chainId");
+    }
+
+    public JsonSpan header() {
+        return json.member("header");
+    }
+
+    public boolean mayHaveLogs() {
+        return mayHave(ANY_LOG);
+    }
+
+    /** False only if no log of the block has that {@link #key}. */
+    public boolean mayHave(long key) {
+        return !isAbsent() && (logs == null || logs.mayContain(key));
+    }
+
+    Bytes published() {
+        return Bytes.wrap(Arrays.copyOfRange(json.array(), json.offset(), json.offset() + json.length()));
+    }
+
+    private static Set<Long> keys(Block block) {
+        Set<Long> keys = new HashSet<>();
+        for (Transaction transaction : block.transactions()) {
+            for (JsonSpan.Entries log =
+                            TransactionMember.logsOf(transaction.ethereum()).elements();
+                    log.next(); ) {
+                keys.add(ANY_LOG);
+                add(keys, ADDRESS, log.value().member("address"));
+                JsonSpan.Entries topic = log.value().member("topics").elements();
+                for (int field = 1; field <= MOST_TOPICS && topic.next(); field++) {
+                    add(keys, field, topic.value());
+                }
+            }
+        }
+        return keys;
+    }
+
+    private static void add(Set<Long> keys, int field, JsonSpan value) {
+        String text = value.text();
+        if (text != null) {
+            keys.add(key(field, text));
+        }
+    }
+}
