@@ -1,22 +1,24 @@
 package tipfleet.cli;
 
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import tipfleet.runtime.os.TextFiles;
 
 /** Supplies an option that has no flag: from the environment, or else from the settings file. */
 final class DefaultSettings implements IDefaultValueProvider {
     static final String OPTION = "--config";
+
+    /** Kubernetes and Docker set {@code NAME_PORT} to this for each service, and a service may be named tipfleet. */
+    private static final Pattern SERVICE_LINK = Pattern.compile("(tcp|udp|sctp)://.*");
 
     private final Map<String, String> environment;
 
@@ -31,29 +33,32 @@ final class DefaultSettings implements IDefaultValueProvider {
         }
         String value = fromEnvironment(option.longestName());
         if (value == null && !option.inherited() && option.command().parent() != null) {
-            value = file(option.command()).getProperty(option.longestName().substring(2));
+            value = file(option.command()).get(option.longestName().substring(2));
         }
-        return value == null ? null : value.strip();
+        return value;
     }
 
     private @Nullable String fromEnvironment(String flag) {
-        return environment.get(
+        String value = environment.get(
                 "TIPFLEET_" + flag.substring(2).toUpperCase(Locale.ROOT).replace('-', '_'));
+        return value == null || value.isBlank() || SERVICE_LINK.matcher(value).matches() ? null : value.strip();
     }
 
-    private Properties file(CommandSpec command) {
+    private Map<String, String> file(CommandSpec command) {
         Object flag = command.findOption(OPTION).getValue();
         String name = flag == null ? fromEnvironment(OPTION) : flag.toString();
-        Properties settings = new Properties();
         if (name == null) {
-            return settings;
+            return Map.of();
         }
+        Map<String, String> settings;
         try {
-            settings.load(new StringReader(Files.readString(Path.of(name)).replaceFirst("^\uFEFF", "")));
-        } catch (IOException | IllegalArgumentException e) {
+            settings = SettingsFile.parse(TextFiles.lines(Path.of(name)));
+        } catch (IOException e) {
             throw new ParameterException(command.commandLine(), "cannot read the settings file " + name + ": " + e);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), "in the settings file " + name + ", " + e.getMessage());
         }
-        for (String key : settings.stringPropertyNames()) {
+        for (String key : settings.keySet()) {
             if (command.findOption("--" + key) == null) {
                 throw new ParameterException(
                         command.commandLine(),

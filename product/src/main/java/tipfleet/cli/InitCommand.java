@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tipfleet.runtime.net.Certificates;
 import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.os.SetupException;
 
 @Command(
@@ -33,7 +34,7 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
         for (String host : hosts) {
-            if (!host.matches("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}")) {
+            if (!Hosts.isValid(host)) {
                 throw new SetupException("'" + host + "' is not a host name or an IP address");
             }
         }

@@ -1,6 +1,7 @@
 package tipfleet.cli;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Option;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.runtime.os.Units;
 
@@ -59,6 +61,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        Lifecycle.keepAddressesBriefly();
         System.exit(commandLine(COMMANDS, System.getenv(), args).execute(args));
     }
 
@@ -105,11 +108,15 @@ public final class Main {
 
     private static int reportFailure(Exception error, CommandLine command, CommandLine.ParseResult parsed)
             throws Exception {
-        if (!(error instanceof SetupException || error instanceof ApiException || error instanceof IOException)) {
+        if (!(error instanceof SetupException
+                || error instanceof ApiException
+                || error instanceof IOException
+                || error instanceof UncheckedIOException)) {
             throw error;
         }
         // The message of a file system's exception is only the path, so its type has to say the rest.
         command.getErr().println("tipfleet: " + (error instanceof FileSystemException ? error : error.getMessage()));
+        // Only a wrong setting gives status 2, after which no supervisor should start the node again.
         return error instanceof SetupException ? EXIT_SETUP : 1;
     }
 

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import tipfleet.runtime.os.SetupException;
 
 /** Where this copy of tipfleet lives, as its launcher found it. */
@@ -29,6 +30,11 @@ public final class Installation {
         if (cache.toFile().lastModified() > jar.toFile().lastModified()) {
             command.add("-XX:AOTCache=" + cache);
         }
+        command.add("-Djava.library.path=" + jar.resolveSibling("lib/native"));
+        Pattern.compile("\\S+")
+                .matcher(System.getenv().getOrDefault("JAVA_OPTS", ""))
+                .results()
+                .forEach(option -> command.add(option.group()));
         command.add("-Dtipfleet.home=" + located("tipfleet.home"));
         command.addAll(List.of("-Dtipfleet.jar=" + jar, "-jar", main.toString(), subcommand));
         return List.copyOf(command);

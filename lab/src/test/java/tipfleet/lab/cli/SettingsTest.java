@@ -50,6 +50,16 @@ class SettingsTest {
     }
 
     @Test
+    void aKubernetesServiceNamedTipfleetDoesNotSetThePort() throws IOException {
+        String file = write("id=r\ndata=d\ncredentials=c\nport=7100\ncoordinators=c0=localhost:7000\n");
+
+        assertThat(parse(Map.of("TIPFLEET_PORT", "tcp://10.96.0.7:8080"), "replica", "--config", file)
+                        .findOption("--port")
+                        .<Integer>getValue())
+                .isEqualTo(7100);
+    }
+
+    @Test
     void aMisspeltOrBadSettingIsNamed() throws IOException {
         String misspelt = write("replcias=3\n");
         assertThatThrownBy(() -> parse(Map.of(), "up", "--config", misspelt))

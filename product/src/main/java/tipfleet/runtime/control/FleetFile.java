@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.SetupException;
@@ -24,7 +25,7 @@ public record FleetFile(int version, String token, List<Node> nodes) {
      */
     public record Node(String id, Role role, long pid, URI url, String data, List<String> command) {
         public Endpoint endpoint() {
-            return new Endpoint(url.getHost(), url.getPort());
+            return Hosts.endpoint(url);
         }
 
         public Node withPid(long newPid) {

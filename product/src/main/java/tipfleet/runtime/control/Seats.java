@@ -2,13 +2,12 @@ package tipfleet.runtime.control;
 
 import static java.util.stream.Collectors.joining;
 
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.net.Ports;
 
 /** The coordinator's nodes by name, each with the host and port of its URL, as the settings give them. */
@@ -40,22 +39,13 @@ public record Seats(Map<String, Endpoint> endpoints) {
     }
 
     public static Endpoint requireNodeAddress(Endpoint node) {
-        if (!fitsInUrl(node)) {
+        if (!Hosts.isValid(node.host())) {
             throw new IllegalArgumentException(node.host() + " is no host name or address");
         }
         if (node.port() < 1 || node.port() > 65_536 - Ports.PER_NODE) {
             throw new IllegalArgumentException("a node's port is from 1 to " + (65_536 - Ports.PER_NODE));
         }
         return node;
-    }
-
-    private static boolean fitsInUrl(Endpoint node) {
-        try {
-            URI url = new URI("http://" + node).parseServerAuthority();
-            return node.toString().equals(url.getHost() + ":" + url.getPort());
-        } catch (URISyntaxException e) {
-            return false;
-        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -47,7 +48,7 @@ public final class Network {
         try {
             address = InetAddress.getByName(host);
         } catch (UnknownHostException e) {
-            throw new SetupException("the host " + host + " does not resolve", e);
+            throw new UncheckedIOException("the host " + host + " does not resolve", e);
         }
         if (!address.isLoopbackAddress() && credentials.tls() == null) {
             throw new SetupException("listening on " + host + ", beyond loopback, needs certificates: make them with"

@@ -15,12 +15,13 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import io.netty.util.concurrent.EventExecutorChooserFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tipfleet.runtime.os.LowPriority;
-import tipfleet.runtime.os.SetupException;
 
 /** The one place that names Netty's transport and socket options. */
 public final class Transport {
@@ -86,10 +87,10 @@ public final class Transport {
                 .handler(initializer(created));
     }
 
-    static SetupException cannotListen(InetSocketAddress address, Throwable cause) {
-        return new SetupException(
+    static UncheckedIOException cannotListen(InetSocketAddress address, Throwable cause) {
+        return new UncheckedIOException(
                 "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + cause.getMessage(),
-                cause);
+                new IOException(cause));
     }
 
     private static ChannelInitializer<Channel> initializer(Consumer<Channel> setup) {

@@ -68,7 +68,7 @@ public final class DataDirectory implements AutoCloseable {
             DurableFiles.sync(path);
             return opened;
         } catch (IOException e) {
-            throw new SetupException("cannot use the data folder " + path + ": " + e, e);
+            throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
         }
     }
 

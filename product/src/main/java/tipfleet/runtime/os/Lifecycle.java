@@ -1,5 +1,10 @@
 package tipfleet.runtime.os;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintStream;
+import java.security.Security;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -9,15 +14,33 @@ import org.slf4j.LoggerFactory;
 public final class Lifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
     private static final int EXIT_BUG = 70;
+    private static final Duration LAST_WORDS = Duration.ofMillis(500);
+    private static final LogQueue LOG_QUEUE = new LogQueue(System.err);
 
     private Lifecycle() {}
+
+    /**
+     * Makes the JVM follow a name that moves to a new address. It would keep the old one for 30 s, and a failure for 10.
+     * Call this before the first look-up.
+     */
+    public static void keepAddressesBriefly() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    }
 
     /** Starts a node and waits. SIGTERM or SIGINT closes it; a thread that dies of an exception ends the process. */
     public static void run(Callable<? extends AutoCloseable> start) throws Exception {
         Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
         DescriptorTable.grow();
-        closeOnSignal(start.call());
-        new CountDownLatch(1).await();
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(LOG_QUEUE, false, UTF_8));
+        try {
+            closeOnSignal(start.call());
+            new CountDownLatch(1).await();
+        } finally {
+            LOG_QUEUE.drain(LAST_WORDS);
+            System.setErr(standardError);
+        }
     }
 
     /** On SIGTERM or SIGINT, closes {@code running} and exits. Returns the means to call that off. */
@@ -30,7 +53,7 @@ public final class Lifecycle {
     /** Ends the process at once. After a broken invariant, recovering from disk is safer than carrying on. */
     public static void crash(Throwable cause) {
         LOG.error("stopping after an unexpected failure", cause);
-        Runtime.getRuntime().halt(EXIT_BUG);
+        halt(EXIT_BUG);
     }
 
     /** Wraps a task for an executor that would otherwise log or swallow its failure and go on. */
@@ -51,6 +74,11 @@ public final class Lifecycle {
             crash(e);
         }
         // A stop that was asked for and went well is a success, not the JVM's 143.
-        Runtime.getRuntime().halt(0);
+        halt(0);
+    }
+
+    private static void halt(int status) {
+        LOG_QUEUE.drain(LAST_WORDS);
+        Runtime.getRuntime().halt(status);
     }
 }

@@ -3,7 +3,8 @@ package tipfleet.runtime.os;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Something that the operator must put right. The command prints the message alone and exits with status 2. */
+/** A wrong setting, which no restart would mend. The command prints the message alone and exits with status 2. What may
+ * pass, such as a busy port or a name that does not resolve yet, is an {@code IOException}, and gives status 1. */
 public final class SetupException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

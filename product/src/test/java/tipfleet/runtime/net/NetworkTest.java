@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,7 +150,7 @@ class NetworkTest {
     void aBusyPortIsNamed() {
         int port = listen(plain, 0).endpoint().port();
         assertThatThrownBy(() -> listen(plain, port))
-                .isInstanceOf(SetupException.class)
+                .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining(":" + port);
     }
 
