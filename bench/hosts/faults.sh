@@ -1,0 +1,50 @@
+# shellcheck shell=bash disable=SC2154
+# The faults of a benchmark on many hosts. Each host makes those that fall on its own node. Sourced by `host`.
+
+# `tipfleet check` knows no gateways or stores. Their faults excuse nothing.
+note() { [[ $role == client || $role == store ]] || echo "$EPOCHREALTIME $1 $id" >>"$results/faults.part"; }
+
+stall() {
+  curl -sS -m 5 -o /dev/null --cacert "$credentials/ca.pem" --cert-type P12 --cert "$credentials/host.p12:tipfleet" \
+    -H @<(echo "Authorization: Bearer $(cat "$credentials/secret")") \
+    -X POST "https://$host:$((port + 1))/v1/drills/stall-imports?for=$1"
+}
+
+# Whether a fault's target, which is `leader`, a node's id or a range such as replica-10..49, includes this node.
+targeted() {
+  if [[ $1 == leader ]]; then
+    [[ $role == coordinator && $(metrics) == *$'\n'"tipfleet_coordinator_is_leader 1"* ]]
+  elif [[ $1 =~ ^$role-([0-9]+)\.\.([0-9]+)$ ]]; then
+    ((index >= BASH_REMATCH[1] && index <= BASH_REMATCH[2]))
+  else
+    [[ $1 == "$id" ]]
+  fi
+}
+
+# One fault, noted once it has taken effect and again just before it is undone.
+fault() {
+  local start=$1 after=$2 kind=$3 target=$4 seconds=$5
+  [[ $target == "$role"-* || ($target == leader && $role == coordinator) ]] || return 0
+  sleep_until $((start + after))
+  targeted "$target" || return 0
+  case $kind in
+    kill | wipe | replace) stop ;;
+    pause) signal STOP ;;
+    stall) stall "${seconds}s" ;;
+  esac
+  note "${kind/replace/wipe}"
+  ((after + seconds < duration)) || return 0
+  [[ $kind != wipe && $kind != replace ]] || rm -rf "$data/node"
+  [[ $kind != replace ]] || echo "$id.$after" >"$results/node.name"
+  sleep "$((seconds - 1)).8"
+  note heal
+  case $kind in
+    kill | wipe | replace) start ;;
+    pause) signal CONT ;;
+  esac
+}
+
+begin_fault_log() {
+  echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} clock-error-ms=$clock_error_ms"
+  for i in "${!replicas[@]}"; do echo "node replica-$i http://${replicas[i]}:$port"; done
+}
