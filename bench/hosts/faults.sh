@@ -45,6 +45,6 @@ fault() {
 }
 
 begin_fault_log() {
-  echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} clock-error-ms=$clock_error_ms"
+  echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} tip-read=confirm clock-error-ms=$clock_error_ms"
   for i in "${!replicas[@]}"; do echo "node replica-$i http://${replicas[i]}:$port"; done
 }

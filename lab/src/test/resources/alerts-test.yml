@@ -1,5 +1,5 @@
 # For `promtool test rules`. Each story lists all the alerts that fire, so it also shows which must not.
-rule_files: [../../../etc/alerts.yml]
+rule_files: [../../../../etc/alerts.yml]
 evaluation_interval: 5s
 tests:
   - name: a healthy fleet, where replicas take turns at being last

@@ -119,7 +119,7 @@ final class Conditions {
         });
     }
 
-    /** When the promises let the tip wait: no quorum, too few durable copies, or most replicas without the block. */
+    /** When the promises let the tip wait: no quorum, no block from the feeds, or most live replicas without it. */
     List<Period> tipMayWait() {
         return when(moment -> fleetCannotAdvance(moment)
                 || impaired(NodeRole.FEED, moment, _ -> true) > 0
@@ -132,16 +132,23 @@ final class Conditions {
     }
 
     private boolean fleetCannotAdvance(long moment) {
-        long replicas = impaired(NodeRole.REPLICA, moment, _ -> true);
-        return quorumInDoubt(moment)
-                || replicas * 2 > log.replicas()
-                || log.replicas() - replicas < Math.min(Limits.DURABLE_COPIES, log.replicas());
+        long sound = log.replicas() - impaired(NodeRole.REPLICA, moment, _ -> true);
+        return quorumInDoubt(moment) || sound == 0 || sound * 2 < log.replicas() - removedReplicas(moment);
+    }
+
+    /** Dead, paused and cut-off replicas count for nothing, however many they are. */
+    private long removedReplicas(long moment) {
+        return log.faults().stream()
+                .filter(fault -> fault.kind().removes() && fault.startMicros() - ONSET - run.clockSlack() <= moment)
+                .flatMap(fault -> fault.nodes(NodeRole.REPLICA).stream().filter(node -> moment < fault.endMicros(node)))
+                .distinct()
+                .count();
     }
 
     /** When the fleet may be unable to answer. Neither the feed nor a shared stall of imports is a reason. */
     List<Period> readsMayFail() {
         return when(moment -> quorumInDoubt(moment)
-                || impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL) * 2 > log.replicas());
+                || impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL) >= log.replicas());
     }
 
     private boolean quorumInDoubt(long moment) {

@@ -112,7 +112,7 @@ final class HeldBlocksCheck {
                 .anyMatch(new Period(held.all() - Limits.ELECTION, handedOver)::contains)) {
             handedOver += Limits.ELECTION;
         }
-        long usual = Math.max(Math.min(handedOver, held.most() + Limits.RELEASE), lowerBranchMayWaitUntil(block));
+        long usual = Math.min(handedOver, held.most() + Limits.RELEASE);
         // A replica that fails before then has its own 3 s.
         return faultStarts(NodeRole.REPLICA)
                 .filter(start -> start < usual)
@@ -124,21 +124,6 @@ final class HeldBlocksCheck {
         return run.log().faults().stream()
                 .filter(fault -> !fault.nodes(role).isEmpty())
                 .mapToLong(Fault::startMicros);
-    }
-
-    /** The tip waits for the rest of a branch that is lower than itself, but only within the time of one standstill. */
-    private long lowerBranchMayWaitUntil(Published block) {
-        long reached = run.reached(block);
-        Run.TipChange before = run.tipChanges().stream()
-                .filter(change -> change.seen() < reached)
-                .reduce((_, later) -> later)
-                .orElse(null);
-        if (before == null || before.tip().block().height() <= block.name().height()) {
-            return Long.MIN_VALUE;
-        }
-        Published firstWaiting = blocks.get(
-                Math.min(block.order(), run.ledger().order(before.tip().block()) + 1));
-        return Math.max(before.seen(), spread.of(firstWaiting).most()) + Limits.RELEASE;
     }
 
     /** When the last fault before this moment began, or the fleet last became able to advance. */

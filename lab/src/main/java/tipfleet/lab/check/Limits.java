@@ -28,10 +28,7 @@ final class Limits {
     /** Slow imports excuse the tip, but a fleet in which nothing is wrong must not lack a block for ever. */
     static final long SPREAD = 15 * SECOND;
 
-    /** The copies without which the tip may wait. */
-    static final int DURABLE_COPIES = 2;
-
-    /** The longest that a fleet with a quorum and most of its replicas may go without answering anyone. */
+    /** The longest that a fleet with a quorum and one replica may go without answering anyone. */
     static final long SILENCE = 3 * SECOND;
 
     /** A healed node takes part again, and after a restart of everything the fleet serves. */

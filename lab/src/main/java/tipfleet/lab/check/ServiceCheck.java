@@ -30,8 +30,8 @@ final class ServiceCheck {
                         total.refused(),
                         total.unanswered(),
                         Times.span(run.watched().length())));
-        findings.add("%,d requests failed, %,d of them with no quorum or most replicas down"
-                .formatted(total.failed(), excused));
+        findings.add(
+                "%,d requests failed, %,d of them with no quorum or no replica".formatted(total.failed(), excused));
         findings.add("otherwise the longest time with no answer was " + Times.span(longestSilence));
         checkReturns(run, mayFail, findings, violations);
         long cutShort = run.sum(Summary::filesCutShort);

@@ -18,7 +18,7 @@ final class Spread {
     /**
      * Either moment may be {@link Fault#NEVER}.
      *
-     * @param most from when the block has enough copies, and it is no longer true that most live replicas lack it
+     * @param most from when some replica holds the block, and it is no longer true that most live replicas lack it
      * @param all from when every live replica holds it
      */
     record Held(long most, long all) {}
@@ -66,8 +66,8 @@ final class Spread {
                         LongStream.range(0, unlogged).map(_ -> assumed))
                 .sorted()
                 .toArray();
-        int copies = Math.min(Limits.DURABLE_COPIES, Math.max(run.log().replicas(), witnesses()));
-        int enough = Math.max(copies, Math.ceilDiv(times.length, 2));
+        // One replica is enough for two copies, since the other is the feed's or the archive's.
+        int enough = Math.max(1, Math.ceilDiv(times.length, 2));
         return enough > times.length
                 ? new Held(Fault.NEVER, Fault.NEVER)
                 : new Held(times[enough - 1], times[times.length - 1]);
