@@ -1,6 +1,11 @@
 package tipfleet.cli;
 
+import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -11,18 +16,31 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.roster.Roster;
+import tipfleet.runtime.control.FleetFile;
+import tipfleet.runtime.control.Role;
+import tipfleet.runtime.control.RosterLinks;
+import tipfleet.runtime.control.Seats;
+import tipfleet.runtime.control.TipPolls;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
+import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.gateway.Gateway;
 import tipfleet.serving.gateway.GatewaySettings;
 import tipfleet.serving.gateway.ListWatch;
+import tipfleet.serving.gateway.ReplicaUrls;
+import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.replica.Priorities;
 
 @Command(
         name = "gateway",
         description = {
             "Run a load balancer, which hides refusing, dead and stalling replicas.",
-            "It keeps no state, so run as many as the traffic needs. It follows changes to --urls-file."
+            "It keeps no state, so run as many as the traffic needs. It learns the replicas from the coordinator, unless --urls or --urls-file names them."
         })
 final class GatewayCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayCommand.class);
@@ -30,6 +48,15 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Mixin
     private ReplicaListOptions replicas;
+
+    @Option(
+            names = "--coordinators",
+            paramLabel = "NODES",
+            description = "The coordinator nodes, as replicas are given them. --dir sets this and --credentials.")
+    private @Nullable String coordinators;
+
+    @Option(names = "--credentials", paramLabel = "DIR", description = "This host's folder from `tipfleet init`.")
+    private @Nullable Path credentials;
 
     @Option(names = "--host", defaultValue = "127.0.0.1", description = "The address to listen on.")
     private String host;
@@ -48,6 +75,13 @@ final class GatewayCommand implements Callable<Integer> {
     private int connections;
 
     @Option(
+            names = "--idle-timeout",
+            defaultValue = "620s",
+            paramLabel = "TIME",
+            description = "When an idle connection is closed. Keep it above that of any balancer in front.")
+    private Duration idleTimeout;
+
+    @Option(
             names = "--drain-time",
             defaultValue = "1s",
             paramLabel = "TIME",
@@ -59,20 +93,67 @@ final class GatewayCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Priorities.lowerCompiler();
         int loops = threads == null ? Runtime.getRuntime().availableProcessors() : threads;
-        var settings = new GatewaySettings(host, port, loops, connections, drainTime);
-        var list = new ListWatch(replicas::read);
-        int listed = list.current().size();
+        var settings = new GatewaySettings(host, port, loops, connections, idleTimeout, drainTime);
+        ListWatch list = replicas.hasUrls() ? new ListWatch(replicas::read) : null;
+        ReplicaUrls.Share share = replicas.share();
+        Seats seats = seats();
+        Network network = network();
         Lifecycle.run(() -> {
             Resources open = new Resources();
-            Gateway gateway = open.add(new Gateway(settings, list.current()));
-            ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
-                    Thread.ofPlatform().name("replica-list").daemon().factory());
-            open.add(watcher::shutdownNow);
-            Runnable poll = Lifecycle.orCrash(() -> list.poll().ifPresent(gateway::setReplicas));
-            watcher.scheduleWithFixedDelay(poll, LIST_POLL_SECONDS, LIST_POLL_SECONDS, TimeUnit.SECONDS);
-            LOG.info("listening at http://{}:{}, for {} replicas", host, gateway.port(), listed);
+            EventLoopGroup group = Transport.eventLoops("gateway", loops);
+            open.add(() -> Transport.stop(group));
+            TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
+            Gateway gateway =
+                    open.add(new Gateway(settings, network, TipProofs.of(polls), Gateway.Extensions.NONE, group));
+            if (list == null) {
+                open.add(RosterLinks.start(
+                        network, group.next(), seats, roster -> gateway.setReplicas(share.of(queryPorts(roster)))));
+            } else {
+                open.add(follow(list, gateway));
+            }
+            LOG.info("listening at http://{}:{}", host, gateway.port());
             return open;
         });
         return 0;
+    }
+
+    private static List<Endpoint> queryPorts(Roster roster) {
+        return roster.replicas().stream()
+                .map(entry -> entry.addresses().queries())
+                .toList();
+    }
+
+    private static AutoCloseable follow(ListWatch list, Gateway gateway) {
+        gateway.setReplicas(list.current());
+        ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("replica-list").daemon().factory());
+        Runnable poll = Lifecycle.orCrash(() -> list.poll().ifPresent(gateway::setReplicas));
+        watcher.scheduleWithFixedDelay(poll, LIST_POLL_SECONDS, LIST_POLL_SECONDS, TimeUnit.SECONDS);
+        return watcher::shutdownNow;
+    }
+
+    private Seats seats() {
+        String given = coordinators;
+        if (given != null) {
+            return SetupException.validated(() -> Seats.parse(given));
+        }
+        Map<String, Endpoint> members = new LinkedHashMap<>();
+        FleetFile.read(localFleet()).nodes(Role.COORDINATOR).forEach(node -> members.put(node.id(), node.endpoint()));
+        return new Seats(members);
+    }
+
+    /** A gateway only dials other nodes. One with a loopback address of its own dials from that. */
+    private Network network() {
+        Credentials loaded = Credentials.load(credentials != null ? credentials : FleetFile.credentials(localFleet()));
+        return host.startsWith("127.") ? new Network(loaded, host, host) : Network.loopback(loaded);
+    }
+
+    private Path localFleet() {
+        Path fleet = replicas.fleet();
+        if (fleet == null) {
+            throw new SetupException("a gateway proves each answer's tip by asking the coordinator: give it"
+                    + " --coordinators and --credentials, as a replica has them, or --dir for a fleet that `up` runs");
+        }
+        return fleet;
     }
 }

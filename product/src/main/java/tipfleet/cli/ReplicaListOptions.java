@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.os.SetupException;
-import tipfleet.serving.balance.ReplicaUrls;
+import tipfleet.serving.gateway.ReplicaUrls;
 
 /** The options that say which replicas to query. */
 public final class ReplicaListOptions {
@@ -31,6 +31,20 @@ public final class ReplicaListOptions {
             description = "Query only every Nth of them, from number K.")
     private String share;
 
+    @Nullable
+    Path fleet() {
+        return fleet;
+    }
+
+    /** Whether replicas are named one by one. */
+    boolean hasUrls() {
+        return urls != null || urlsFile != null;
+    }
+
+    ReplicaUrls.Share share() {
+        return SetupException.validated(() -> ReplicaUrls.Share.parse(share));
+    }
+
     /** Reads the files anew. */
     public List<URI> read() throws IOException {
         var replicas = new ArrayList<URI>();
@@ -46,8 +60,7 @@ public final class ReplicaListOptions {
         return SetupException.validated(() -> {
             Objects.requireNonNullElse(urls, List.<String>of())
                     .forEach(url -> replicas.add(ReplicaUrls.parse(url.strip())));
-            return ReplicaUrls.Share.parse(share)
-                    .of(replicas.stream().distinct().toList());
+            return share().of(replicas.stream().distinct().toList());
         });
     }
 }

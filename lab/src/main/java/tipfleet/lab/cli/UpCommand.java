@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +28,6 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.runtime.os.Units;
-import tipfleet.serving.balance.ReplicaAddress;
-import tipfleet.serving.gateway.Gateway;
-import tipfleet.serving.gateway.GatewaySettings;
 
 @Command(
         name = "up",
@@ -89,9 +85,8 @@ final class UpCommand implements Callable<Integer> {
         // The signal handler is there before any node starts, so that a signal during the start leaves none behind.
         try (Resources open = new Resources();
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
-            LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir)));
+            LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir).withGateway("--threads", "1")));
             settings.save(dir);
-            open.add(startGateway(fleet));
             fleet.startAll();
 
             ApiClient api = open.add(new ApiClient(fleet.credentials()));
@@ -138,14 +133,6 @@ final class UpCommand implements Callable<Integer> {
                     .formatted(dir, old.synthetic()));
         }
         return settings;
-    }
-
-    /** In this process, since fleet.json has no place for it, and whatever kills `up` must free its port. */
-    private static Gateway startGateway(LocalFleet fleet) {
-        List<ReplicaAddress> replicas = fleet.nodes(Role.REPLICA).stream()
-                .map(replica -> ReplicaAddress.resolve(replica.url()))
-                .toList();
-        return new Gateway(GatewaySettings.onLoopback(fleet.settings().balancerPort()), replicas);
     }
 
     private void introduce(UpSettings settings, LocalFleet fleet) {

@@ -78,6 +78,11 @@ public record FleetSettings(
         return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, all, archive);
     }
 
+    /** Adds a gateway, on the {@link #balancerPort}. */
+    public FleetSettings withGateway(String... options) {
+        return with(Role.GATEWAY, options);
+    }
+
     /** The port that is kept for a load balancer. The nodes' ports follow it, so adding replicas moves none. */
     public int balancerPort() {
         return basePort;
@@ -92,16 +97,17 @@ public record FleetSettings(
             case COORDINATOR -> coordinators;
             case FEED -> 1;
             case REPLICA -> replicas;
+            case GATEWAY -> arguments.containsKey(role) ? 1 : 0;
         };
     }
 
     int port(Role role, int index) {
         int nodesBefore = switch (role) {
-            case COORDINATOR -> 0;
+            case COORDINATOR, GATEWAY -> 0;
             case FEED -> coordinators;
             case REPLICA -> coordinators + 1;
         };
-        return basePort + 1 + Ports.PER_NODE * (nodesBefore + index);
+        return role == Role.GATEWAY ? basePort : basePort + 1 + Ports.PER_NODE * (nodesBefore + index);
     }
 
     String host(Role role, int index) {
@@ -109,6 +115,7 @@ public record FleetSettings(
             case COORDINATOR -> 1;
             case FEED -> 2;
             case REPLICA -> 3;
+            case GATEWAY -> 4;
         };
         return ownAddresses ? "127.0." + subnet + "." + (index + 1) : "127.0.0.1";
     }

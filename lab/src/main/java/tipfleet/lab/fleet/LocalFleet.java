@@ -70,6 +70,10 @@ public final class LocalFleet implements AutoCloseable {
             if (isNew) {
                 fleet.found(credentialsFolder);
             }
+            // A gateway has no state, but fleet.json gives every node a folder.
+            for (LocalNode gateway : fleet.nodes(Role.GATEWAY)) {
+                Files.createDirectories(gateway.data());
+            }
             // Whoever waits for this file must not find the one with the last run's processes.
             Files.deleteIfExists(settings.directory().resolve(FleetFile.NAME));
             opened = true;
@@ -182,7 +186,7 @@ public final class LocalFleet implements AutoCloseable {
 
     private void requireFreePorts() {
         for (LocalNode node : nodes) {
-            for (int offset = 0; offset < Ports.PER_NODE; offset++) {
+            for (int offset = 0; offset < (node.role() == Role.GATEWAY ? 1 : Ports.PER_NODE); offset++) {
                 int port = node.endpoint().port() + offset;
                 if (!FreePorts.isFree(node.endpoint().host(), port)) {
                     throw new SetupException(
@@ -198,13 +202,14 @@ public final class LocalFleet implements AutoCloseable {
         Endpoint endpoint = endpoint(role, index);
         String data = settings.directory().resolve(id).toString();
         List<String> command = new ArrayList<>(Installation.command(role.toString(), role.toString()));
-        command.addAll(List.of("--id", id, "--data", data));
+        if (role != Role.GATEWAY) {
+            command.addAll(List.of("--id", id, "--data", data));
+            command.addAll(settings.archive().options());
+        }
         command.addAll(List.of(
                 "--credentials", FleetFile.credentials(settings.directory()).toString()));
         command.addAll(List.of("--host", endpoint.host(), "--port", Integer.toString(endpoint.port())));
         command.addAll(List.of("--coordinators", coordinators().toString()));
-        command.addAll(settings.archive().options());
-
         command.addAll(settings.arguments(role));
         return new LocalNode(
                 new FleetFile.Node(id, role, 0, URI.create("http://" + endpoint), data, List.copyOf(command)),

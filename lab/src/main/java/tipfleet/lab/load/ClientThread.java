@@ -8,13 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.lab.balance.Balancer;
+import tipfleet.lab.balance.Owner;
+import tipfleet.lab.balance.ReplicaAddress;
 import tipfleet.lab.record.RecordClock;
 import tipfleet.lab.record.RecordWriter;
 import tipfleet.lab.report.Count;
 import tipfleet.lab.report.Tally;
-import tipfleet.serving.balance.Balancer;
-import tipfleet.serving.balance.Owner;
-import tipfleet.serving.balance.ReplicaAddress;
 
 /** One event loop's share of a run. Everything that it builds belongs to that loop. */
 final class ClientThread {

@@ -2,6 +2,8 @@ package tipfleet.lab.load;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tipfleet.lab.balance.Exchange;
+import tipfleet.lab.balance.Response;
 import tipfleet.lab.model.AnswerChecker;
 import tipfleet.lab.model.ModelBlock;
 import tipfleet.lab.model.Query;
@@ -13,8 +15,6 @@ import tipfleet.lab.record.RecordWriter;
 import tipfleet.lab.record.Replies;
 import tipfleet.lab.record.Reply;
 import tipfleet.lab.report.Count;
-import tipfleet.serving.balance.Exchange;
-import tipfleet.serving.balance.Response;
 
 /** Decides what each of a thread's attempts came to, counts it, and writes it to the record if there is one. */
 final class Judge {

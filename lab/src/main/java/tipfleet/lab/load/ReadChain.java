@@ -1,13 +1,13 @@
 package tipfleet.lab.load;
 
 import java.util.List;
+import tipfleet.lab.balance.Balancer;
+import tipfleet.lab.balance.Exchange;
+import tipfleet.lab.balance.Response;
+import tipfleet.lab.balance.Target;
 import tipfleet.lab.model.Query;
 import tipfleet.lab.record.Attempt;
 import tipfleet.lab.record.RecordClock;
-import tipfleet.serving.balance.Balancer;
-import tipfleet.serving.balance.Exchange;
-import tipfleet.serving.balance.Response;
-import tipfleet.serving.balance.Target;
 
 /**
  * Reads the tip from one replica after another, ready or not, each read sent only once the one before has ended. That

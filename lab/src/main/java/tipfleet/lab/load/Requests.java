@@ -2,14 +2,14 @@ package tipfleet.lab.load;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import tipfleet.lab.balance.Balancer;
+import tipfleet.lab.balance.Exchange;
+import tipfleet.lab.balance.Response;
+import tipfleet.lab.balance.Target;
 import tipfleet.lab.model.Query;
 import tipfleet.lab.record.Attempt;
 import tipfleet.lab.record.RecordClock;
 import tipfleet.lab.report.Count;
-import tipfleet.serving.balance.Balancer;
-import tipfleet.serving.balance.Exchange;
-import tipfleet.serving.balance.Response;
-import tipfleet.serving.balance.Target;
 
 /**
  * Sees a thread's scheduled requests through to an answer or their deadline. While no replica is in the rotation they

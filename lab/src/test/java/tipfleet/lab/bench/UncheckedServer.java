@@ -9,11 +9,12 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.http.QueryLimits;
-import tipfleet.serving.http.QueryServer;
-import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.serving.replica.QueryPort;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;
@@ -29,12 +30,13 @@ record UncheckedServer(Admitted admitted) implements TipGate {
         }
         BlockInfo block = Objects.requireNonNull(store.info(Hash.parse(arguments[1])));
         Snapshot snapshot = Objects.requireNonNull(store.pin(block.hash(), block.height()));
-        QueryServer.start(
+        TipGate gate = new UncheckedServer(new Admitted(new Tip(1, block, block.height()), snapshot));
+        QueryPort.start(
+                "unchecked",
                 new Endpoint("127.0.0.1", Integer.parseInt(arguments[2])),
                 QueryLimits.DEFAULT,
-                new UncheckedServer(new Admitted(new Tip(1, block, block.height()), snapshot)),
-                new JsonRpc(),
-                new PrometheusRegistry(),
+                Network.loopback(Credentials.generate()),
+                QueryPort.source(gate, new PrometheusRegistry(), QueryLimits.DEFAULT),
                 Transport.eventLoops("query", 1));
         Thread.currentThread().join();
     }

@@ -1,7 +1,6 @@
 package tipfleet.serving.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -30,7 +29,10 @@ import tipfleet.lab.fleet.Haproxy;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.lab.fleet.Nginx;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.control.Role;
 import tipfleet.serving.api.OpenApi;
 import tipfleet.serving.api.Sample;
@@ -71,6 +73,8 @@ class FrontDoorIT {
                 directory.resolve("replicas"), replicas.getFirst().url() + "\n");
         List<String> command = new ArrayList<>(Installation.command("gateway", "gateway"));
         command.addAll(List.of("--urls-file", list.toString(), "--threads", "2"));
+        command.addAll(List.of("--coordinators", fleet.coordinators().toString()));
+        command.addAll(List.of("--credentials", FleetFile.credentials(directory).toString()));
         command.addAll(List.of("--port", Integer.toString(fleet.settings().balancerPort())));
         try (Child _ = Child.start(directory, new ProcessBuilder(command))) {
             soon().until(() -> get("/v1/tip").status() == 200);
@@ -103,34 +107,10 @@ class FrontDoorIT {
     @Test
     @Tag("tools")
     void nginxHidesAKilledAndAStoppedReplica() throws Exception {
-        Path folder = Files.createDirectory(directory.resolve("nginx"));
-        Files.copy(Installation.etc("nginx.conf"), folder.resolve("nginx.conf"));
-        Files.writeString(
-                folder.resolve("listen.conf"),
-                "listen 127.0.0.1:" + fleet.settings().balancerPort() + ";");
-        Files.writeString(
-                folder.resolve("replicas.conf"),
-                replicas.stream()
-                        .map(node -> "server " + node.endpoint() + " max_fails=0;\n")
-                        .collect(joining()));
-        Process nginx = new ProcessBuilder(
-                        "/usr/sbin/nginx",
-                        "-p",
-                        folder.toString(),
-                        "-c",
-                        "nginx.conf",
-                        "-e",
-                        "stderr",
-                        "-g",
-                        "daemon off;")
-                .redirectError(folder.resolve("log").toFile())
-                .start();
-        try {
+        List<Endpoint> behind = replicas.stream().map(LocalNode::endpoint).toList();
+        try (Child _ = Nginx.start(behind, fleet.settings().balancerPort(), directory)) {
             loseReplicasBehindBalancer();
             assertThat(get("/metrics").status()).isEqualTo(404);
-        } finally {
-            nginx.destroy();
-            nginx.waitFor();
         }
     }
 

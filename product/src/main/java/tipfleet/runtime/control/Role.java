@@ -6,7 +6,8 @@ import java.util.Locale;
 public enum Role {
     COORDINATOR,
     FEED,
-    REPLICA;
+    REPLICA,
+    GATEWAY;
 
     @Override
     public String toString() {

@@ -2,6 +2,7 @@ package tipfleet.runtime.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -128,6 +130,22 @@ public final class Network {
     public Dialer dialInTheClear(EventLoopGroup loops, Endpoint to, String service, Consumer<Channel> setup) {
         return keepConnected(
                 loops, to, channel -> channel.pipeline().addLast(Handshake.dialling(this, service, setup)));
+    }
+
+    /** Like {@link #listenInTheClear}, for one open connection that began in another protocol. */
+    public void acceptUpgraded(Channel channel, String service, Consumer<Channel> setup) {
+        channel.pipeline()
+                .addLast(Handshake.listening(this, Map.of(service, setup)))
+                .fireChannelActive();
+    }
+
+    /** The other end of {@link #acceptUpgraded}. Each connection's {@code upgrade} handler speaks first. */
+    public Dialer dialUpgraded(
+            EventLoop loop, Endpoint to, Supplier<ChannelHandler> upgrade, String service, Consumer<Channel> setup) {
+        return keepConnected(
+                loop,
+                to,
+                channel -> channel.pipeline().addLast(upgrade.get(), Handshake.dialling(this, service, setup)));
     }
 
     private static <U, D> Consumer<Channel> accepting(Service.Offer<U, D> offer) {

@@ -10,9 +10,14 @@ public final class Refusals {
     public static final Refused DAMAGED = of("damaged_data", "this replica's copy of the data failed its checksum");
     public static final Refused NO_HISTORY =
             of("history_unavailable", "this replica could not read old history in time");
+    public static final Refused TOO_SLOW = of("timeout", "this replica could not read the answer in time");
+    public static final Refused HUNG_UP =
+            new Refused("hung_up", "the client closed its side before the answer was ready");
     public static final Refused FAILED = of("internal_error", "this replica failed to answer; its log says why");
     public static final Refused STOPPING = of("stopping", "this replica is stopping");
     public static final Refused NOT_READY = of("not_ready", "this replica cannot answer from the tip now");
+    public static final Refused GATEWAY_FULL =
+            new Refused("overloaded", "the gateway has too many large answers on their way; retry");
     public static final Refused NO_REPLICA = new Refused("no_replica", "no replica can answer now; retry");
 
     private Refusals() {}

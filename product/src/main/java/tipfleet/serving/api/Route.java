@@ -53,9 +53,6 @@ public sealed interface Route {
 
     record Stream() implements Gated {}
 
-    /** An open stream's turn to be brought up to date. Queued like a request, so that it is admitted like one. */
-    record NextEvents(Subscription subscription) implements Gated {}
-
     record Live() implements Ungated {}
 
     record Ready() implements Ungated {}

@@ -2,39 +2,72 @@ package tipfleet.serving.gateway;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.Future;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import tipfleet.runtime.net.Transport;
-import tipfleet.serving.balance.ReplicaAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.http.Upgrade;
 import tipfleet.serving.rpc.JsonRpc;
 
-/** A running gateway: a replica's query port, with an {@link Upstream} for each event loop in place of snapshots. */
+/** A running gateway: a query port with a {@link Forwarder} for each event loop in place of snapshots. */
 public final class Gateway implements AutoCloseable {
-    private final GatewaySettings settings;
-    private final List<Upstream> upstreams = new CopyOnWriteArrayList<>();
-    private final EventLoopGroup loops;
-    private final QueryServer server;
+    /** With no requests, polls this often keep readiness and the tip streams up to date. */
+    private static final long IDLE_POLL_MILLIS = 50;
 
-    /** Listens at once, and is ready when one of the replicas has passed a health check. */
-    public Gateway(GatewaySettings settings, List<ReplicaAddress> replicas) {
+    /**
+     * What a gateway can be given besides its own routes.
+     *
+     * @param backend makes a loop's backend, which may answer some calls itself and leave the rest to the forwarder
+     * @param upgrades other protocols on its port
+     */
+    public record Extensions(BiFunction<EventLoop, Forwarder, Backend> backend, List<Upgrade> upgrades) {
+        public static final Extensions NONE = new Extensions((_, forwarder) -> forwarder, List.of());
+    }
+
+    private final GatewaySettings settings;
+    private final ReplicaPool replicas;
+    private final QueryServer server;
+    private final List<Future<?>> timers;
+    private PollResult announced = PollResult.NONE;
+
+    /**
+     * Listens at once, and is ready when a poll has found a tip and one of its replicas is ready.
+     *
+     * @param loops the caller stops them after closing the gateway
+     */
+    public Gateway(
+            GatewaySettings settings, Network network, TipProofs polls, Extensions extensions, EventLoopGroup loops) {
         this.settings = settings;
+        replicas = new ReplicaPool(network, loops);
         var registry = new PrometheusRegistry();
-        var metrics = new GatewayMetrics(registry, () -> upstreams.stream().map(Upstream::reading));
-        loops = Transport.eventLoops("gateway", settings.threads());
-        try {
-            server = QueryServer.forwarding(
-                    settings.endpoint(),
-                    settings.limits(),
-                    loop -> addUpstream(loop, replicas, metrics),
-                    new JsonRpc(),
-                    registry,
-                    loops);
-        } catch (RuntimeException e) {
-            Transport.stop(loops);
-            throw e;
-        }
+        List<Forwarder> forwarders = new CopyOnWriteArrayList<>();
+        var metrics = new GatewayMetrics(registry, replicas, forwarders);
+        server = new QueryServer(
+                settings.endpoint(),
+                settings.limits(),
+                new JsonRpc(),
+                new QueryMetrics(registry),
+                loop -> {
+                    forwarders.add(new Forwarder(loop, polls, replicas, metrics));
+                    return extensions.backend().apply(loop, forwarders.getLast());
+                },
+                extensions.upgrades(),
+                loops);
+        polls.onResult(() -> announce(polls.latest()));
+        Runnable check = Lifecycle.orCrash(() -> replicas.check(System.nanoTime()));
+        timers = List.of(
+                loops.scheduleWithFixedDelay(check, 0, Forwarder.SWEEP_MILLIS, TimeUnit.MILLISECONDS),
+                loops.scheduleWithFixedDelay(polls::ticket, 0, IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS));
     }
 
     /** The port in use, which matters when the settings asked for any. */
@@ -42,9 +75,9 @@ public final class Gateway implements AutoCloseable {
         return server.port();
     }
 
-    /** Fails no request. The list must not be empty. Any thread may call it. */
-    public void setReplicas(List<ReplicaAddress> replicas) {
-        upstreams.forEach(upstream -> upstream.setReplicas(replicas));
+    /** Gives the replicas' query ports. It fails no request. Any thread may call it. */
+    public void setReplicas(List<Endpoint> endpoints) {
+        replicas.setReplicas(endpoints);
     }
 
     /** Turns unready, answers for the drain time, and then finishes the requests that have arrived. */
@@ -57,12 +90,15 @@ public final class Gateway implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         server.close();
-        Transport.stop(loops);
+        timers.forEach(timer -> timer.cancel(false));
+        replicas.close();
     }
 
-    private Upstream addUpstream(EventLoop loop, List<ReplicaAddress> replicas, GatewayMetrics metrics) {
-        var upstream = new Upstream(loop, settings.threads(), replicas, metrics);
-        upstreams.add(upstream);
-        return upstream;
+    /** Runs on the polling loop. */
+    private void announce(PollResult result) {
+        if (!Objects.equals(result.tip(), announced.tip())) {
+            announced = result;
+            server.tipChanged();
+        }
     }
 }

@@ -2,33 +2,31 @@ package tipfleet.serving.gateway;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
+import java.util.Collection;
 import tipfleet.runtime.os.Metrics;
 
 /** What the gateway adds to the query port's metrics. Any thread may use it. */
 final class GatewayMetrics {
-    /** How one event loop sees the replicas. */
-    record Reading(int listed, int serving, long hedgeDelayMicros) {
-        static final Reading NONE = new Reading(0, 0, 0);
-    }
-
     final Counter hedges;
     final Counter retries;
-
     private final PrometheusRegistry registry;
-    private final Supplier<Stream<Reading>> readings;
 
-    GatewayMetrics(PrometheusRegistry registry, Supplier<Stream<Reading>> readings) {
+    GatewayMetrics(PrometheusRegistry registry, ReplicaPool replicas, Collection<Forwarder> forwarders) {
         this.registry = registry;
-        this.readings = readings;
         hedges = counter("hedges_total", "Attempts sent because an earlier one was late.");
         retries =
                 counter("retries_total", "Attempts sent because the earlier ones were refused, broke or fell silent.");
-        mean("replicas", "Replicas listed.", Reading::listed);
-        mean("replicas_ready", "Replicas in the rotation.", Reading::serving);
-        mean("hedge_delay_seconds", "When an attempt is late.", reading -> reading.hedgeDelayMicros() / 1e6);
+        Metrics.gauge(registry, "tipfleet_gateway_replicas", "Replicas listed.", replicas::listed);
+        Metrics.gauge(registry, "tipfleet_gateway_replicas_ready", "Replicas in the rotation.", replicas::serving);
+        Metrics.gauge(
+                registry,
+                "tipfleet_gateway_hedge_delay_seconds",
+                "When an attempt is late.",
+                () -> forwarders.stream()
+                                .mapToLong(Forwarder::hedgeDelayNanos)
+                                .average()
+                                .orElse(0)
+                        / 1e9);
     }
 
     private Counter counter(String name, String help) {
@@ -37,13 +35,5 @@ final class GatewayMetrics {
                 .help(help)
                 .withoutExemplars()
                 .register(registry);
-    }
-
-    private void mean(String name, String help, ToDoubleFunction<Reading> value) {
-        Metrics.gauge(
-                registry,
-                "tipfleet_gateway_" + name,
-                help,
-                () -> readings.get().mapToDouble(value).average().orElse(0));
     }
 }

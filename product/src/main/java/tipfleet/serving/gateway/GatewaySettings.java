@@ -11,7 +11,8 @@ import tipfleet.serving.http.QueryLimits;
  * @param port 0 for any that is free
  * @param drainTime how long it goes on answering, unready, when it is stopped
  */
-public record GatewaySettings(String host, int port, int threads, int connections, Duration drainTime) {
+public record GatewaySettings(
+        String host, int port, int threads, int connections, Duration idleTimeout, Duration drainTime) {
     public static final int DEFAULT_CONNECTIONS = 20_000;
 
     private static final int MAX_PORT = 65_535;
@@ -23,11 +24,14 @@ public record GatewaySettings(String host, int port, int threads, int connection
         require("--port", port, 0, MAX_PORT);
         require("--threads", threads, 1, MAX_THREADS);
         require("--max-connections", connections, 1, MAX_CONNECTIONS);
+        if (!idleTimeout.isPositive()) {
+            throw new SetupException("--idle-timeout must be more than 0");
+        }
     }
 
-    /** For a fleet on this machine, which needs the cores more. */
     public static GatewaySettings onLoopback(int port) {
-        return new GatewaySettings("127.0.0.1", port, 1, DEFAULT_CONNECTIONS, Duration.ZERO);
+        return new GatewaySettings(
+                "127.0.0.1", port, 1, DEFAULT_CONNECTIONS, QueryLimits.DEFAULT.idleTimeout(), Duration.ZERO);
     }
 
     Endpoint endpoint() {
@@ -40,7 +44,7 @@ public record GatewaySettings(String host, int port, int threads, int connection
                 connections,
                 replicas.bodyBytes(),
                 BUFFERED_BYTES,
-                replicas.idleTimeout(),
+                idleTimeout,
                 replicas.stallTimeout(),
                 replicas.queueDelay());
     }

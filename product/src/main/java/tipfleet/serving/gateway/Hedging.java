@@ -7,7 +7,7 @@ package tipfleet.serving.gateway;
  * are common. Under overload the median rises with the queues, and the budget caps what is left.
  */
 final class Hedging {
-    static final long SHORTEST_DELAY_MICROS = 2_000;
+    static final long SHORTEST_DELAY_NANOS = 2_000_000;
     static final int MEDIANS_UNTIL_LATE = 2;
 
     /** Hedges add at most one attempt to this many requests. */
@@ -19,7 +19,7 @@ final class Hedging {
     /** The estimate moves by this share for each answer, so it doubles in some 350. */
     private static final double STEP = 1 / 512.0;
 
-    private double medianMicros = SHORTEST_DELAY_MICROS;
+    private double medianNanos = SHORTEST_DELAY_NANOS;
     private int credit = 10 * REQUESTS_FOR_A_HEDGE;
 
     /** Call it for each request, and also as time passes, so that a lone request is not left without a hedge. */
@@ -27,12 +27,12 @@ final class Hedging {
         credit = Math.min(credit + 1, MAX_SAVED_HEDGES * REQUESTS_FOR_A_HEDGE);
     }
 
-    void answered(long tookMicros) {
-        medianMicros = Math.max(1, medianMicros * (tookMicros > medianMicros ? 1 + STEP : 1 - STEP));
+    void answered(long tookNanos) {
+        medianNanos = Math.max(1, medianNanos * (tookNanos > medianNanos ? 1 + STEP : 1 - STEP));
     }
 
-    long delayMicros() {
-        return Math.max(SHORTEST_DELAY_MICROS, (long) (MEDIANS_UNTIL_LATE * medianMicros));
+    long delayNanos() {
+        return Math.max(SHORTEST_DELAY_NANOS, (long) (MEDIANS_UNTIL_LATE * medianNanos));
     }
 
     /** If so, the hedge is paid for. */

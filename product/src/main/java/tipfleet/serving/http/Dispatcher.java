@@ -1,77 +1,145 @@
 package tipfleet.serving.http;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.Crowd;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.Rounds;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.api.Route;
 
 /** One server's share of one event loop: its connections, their turns, and their memory. */
 final class Dispatcher {
     /** How often streams are confirmed and clients' timeouts checked, unless a timeout is shorter still. */
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    final Service service;
-    final Responder responder;
+    final PortState port;
+    final Responses responses;
     final Backend backend;
 
     private final EventLoop loop;
     private final long maxHeldBytes;
-    private final Future<?> timer;
-    private final Set<Connection> connections = new LinkedHashSet<>();
+    private final Set<ClientConnection> connections = new LinkedHashSet<>();
+    private final Set<Channel> upgraded = new LinkedHashSet<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Rounds rounds;
-    private final Crowd<Connection> crowd;
+    private final Crowd<ClientConnection> crowd;
     private final Runnable endRound = this::endRound;
     private final Runnable attend = this::attend;
     private boolean attendScheduled;
     private long heldBytes;
     private boolean stopping;
 
-    Dispatcher(Service service, Backend.Factory backends, EventLoop loop, long maxHeldBytes) {
-        this.service = service;
-        this.responder = new Responder(service, loop);
-        this.backend = backends.create(loop, responder);
-        stopped.thenRun(backend::release);
-        this.rounds = new Rounds(service.limits.queueDelay(), System::nanoTime);
-        Answerer overloaded = responder.refusing(Refusals.OVERLOADED);
+    Dispatcher(PortState port, Backend backend, EventLoop loop, long maxHeldBytes) {
+        this.port = port;
+        this.responses = new Responses(port.metrics, port.rpc);
+        this.backend = backend;
+
+        this.rounds = new Rounds(port.limits.queueDelay(), System::nanoTime);
+
         this.crowd = new Crowd<>(
-                System::nanoTime,
-                parked -> parked.resume(backend, 0),
-                parked -> parked.resume(overloaded, parked.queued()));
+                System::nanoTime, parked -> parked.unpark(null), parked -> parked.unpark(Refusals.OVERLOADED));
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
-        long tickNanos = Math.min(TICK_NANOS, service.limits.stallTimeout().toNanos() / 2);
-        this.timer = loop.scheduleWithFixedDelay(this::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+        long tickNanos = Math.min(TICK_NANOS, port.limits.stallTimeout().toNanos() / 2);
+        Future<?> timer = loop.scheduleWithFixedDelay(this::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+        stopped.thenRun(() -> {
+            timer.cancel(false);
+            List.copyOf(upgraded).forEach(Channel::close);
+            backend.release();
+        });
     }
 
     /** Connections a little over the limit are told so; beyond that there is no room even to tell them. */
     void accept(DuplexChannel channel) {
-        int limit = service.limits.connections();
-        int open = service.connections.incrementAndGet();
+        int limit = port.limits.connections();
+        int open = port.metrics.connections.incrementAndGet();
         if (stopping || open > limit + limit / 10 + 1) {
-            service.connections.decrementAndGet();
-            service.metrics.dropped(stopping ? "stopping" : "too_many_connections");
+            port.metrics.connections.decrementAndGet();
+            port.metrics.dropped(stopping ? "stopping" : "too_many_connections");
             channel.close();
             return;
         }
-        RequestDecoder decoder = new RequestDecoder(service.limits.bodyBytes());
-        Connection connection = new Connection(channel, decoder, this, open > limit);
+        RequestDecoder decoder = new RequestDecoder(port.limits.bodyBytes(), port.upgrades.keySet());
+        ClientConnection connection = new ClientConnection(channel, decoder, this, open > limit);
         connections.add(connection);
         channel.pipeline().addLast(decoder, new SocketEvents(connection, this));
     }
 
-    void closed(Connection connection) {
+    /** Gives the socket to the protocol that the request names. */
+    void upgrade(ClientConnection connection, Channel channel, HttpRequest request) {
+        if (!connection.isIdle()) {
+            connection.drop("pipelined_upgrade");
+            return;
+        }
+        connection.forget();
         connections.remove(connection);
-        service.connections.decrementAndGet();
+        upgraded.add(channel);
+        channel.closeFuture().addListener(_ -> {
+            upgraded.remove(channel);
+            port.metrics.connections.decrementAndGet();
+        });
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+        channel.pipeline().remove(SocketEvents.class);
+        channel.pipeline().remove(RequestDecoder.class);
+        Objects.requireNonNull(port.upgrades.get(RequestHeaders.upgradeOf(request)))
+                .take(channel, request, backend);
+    }
+
+    /** Responds to a request that needs no tip. */
+    void respond(PendingRequest pending, Route.Ungated route, boolean surplus) {
+        switch (route) {
+            case Route.Metrics _ -> scrape(pending);
+            case Route.Ready _ -> {
+                Refused unready = whyUnready(surplus);
+                pending.respond(0, out -> responses.readiness(out, pending, unready));
+            }
+            default -> pending.respond(0, out -> responses.fixed(out, pending, route));
+        }
+    }
+
+    private @Nullable Refused whyUnready(boolean surplus) {
+        if (port.draining) {
+            return Refusals.STOPPING;
+        }
+        if (surplus || port.metrics.connections.get() >= port.limits.connections()) {
+            return Refusals.CONNECTIONS;
+        }
+        return backend.ready() ? null : Refusals.NOT_READY;
+    }
+
+    private void scrape(PendingRequest pending) {
+        boolean taken = port.scrapers.offer(0, () -> {
+            try {
+                byte[] text = pending.isWaiting() ? port.metrics.scrape() : new byte[0];
+                execute(() -> pending.respond(text.length, out -> responses.metrics(out, pending, text)));
+            } catch (RuntimeException e) {
+                execute(() -> pending.refused(port.metrics.failed(e)));
+            }
+        });
+        if (!taken) {
+            pending.refused(Refusals.OVERLOADED);
+        }
+    }
+
+    void closed(ClientConnection connection) {
+        connections.remove(connection);
+        port.metrics.connections.decrementAndGet();
         if (stopping && connections.isEmpty()) {
             stopped.complete(null);
         }
@@ -81,15 +149,15 @@ final class Dispatcher {
      * Serves a connection that has just been read, while its state is still in the processor's caches. The loop runs no
      * task until it has read every socket that was ready, so a task marks the end of the round.
      */
-    void giveTurn(Connection connection) {
+    void giveTurn(ClientConnection connection) {
         if (!rounds.isRunning()) {
             loop.execute(endRound);
         }
         if (rounds.refusesNext()) {
-            connection.shed();
+            connection.serve(Refusals.OVERLOADED);
             return;
         }
-        if (crowd.parksNext() && connection.trySuspend()) {
+        if (crowd.parksNext() && connection.tryPark()) {
             crowd.park(connection);
         }
         connection.serve();
@@ -101,11 +169,10 @@ final class Dispatcher {
         scheduleAttending();
     }
 
-    /** A scheduled task waits for the loop's next look at the sockets. An ordinary one would keep the loop from it. */
     private void scheduleAttending() {
         if (crowd.hasParked() && !attendScheduled) {
             attendScheduled = true;
-            loop.schedule(attend, 1, TimeUnit.NANOSECONDS);
+            Loops.afterNextPoll(loop, attend);
         }
     }
 
@@ -122,7 +189,8 @@ final class Dispatcher {
     void hold(int changeBytes) {
         heldBytes += changeBytes;
         while (changeBytes > 0 && heldBytes > maxHeldBytes) {
-            Connection largest = Collections.max(connections, Comparator.comparingInt(Connection::heldBytes));
+            ClientConnection largest =
+                    Collections.max(connections, Comparator.comparingInt(ClientConnection::heldBytes));
             if (heldBytes - largest.heldBytes() <= maxHeldBytes) {
                 return;
             }
@@ -136,12 +204,20 @@ final class Dispatcher {
     }
 
     void wakeStreams() {
-        List.copyOf(connections).forEach(Connection::wake);
+        List.copyOf(connections).forEach(ClientConnection::wake);
+        tell(Upgrade.Event.WAKE);
+        if (port.draining) {
+            tell(Upgrade.Event.DRAINING);
+        }
+    }
+
+    void tell(Upgrade.Event event) {
+        List.copyOf(upgraded).forEach(channel -> channel.pipeline().fireUserEventTriggered(event));
     }
 
     private void tick() {
         long nowNanos = System.nanoTime();
-        List.copyOf(connections).forEach(connection -> connection.checkPatience(nowNanos, service.limits));
+        List.copyOf(connections).forEach(connection -> connection.checkPatience(nowNanos));
         wakeStreams();
     }
 
@@ -151,10 +227,9 @@ final class Dispatcher {
 
     /** Ends each connection after its last answer, or at the deadline. Any thread may call it. */
     CompletableFuture<Void> stop(long graceNanos) {
-        timer.cancel(false);
         boolean running = execute(() -> {
             stopping = true;
-            List.copyOf(connections).forEach(Connection::finish);
+            List.copyOf(connections).forEach(ClientConnection::finish);
             if (connections.isEmpty()) {
                 stopped.complete(null);
             }

@@ -1,5 +1,7 @@
 package tipfleet.serving.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -19,8 +21,12 @@ public record QueryLimits(
         Duration idleTimeout,
         Duration stallTimeout,
         Duration queueDelay) {
+    /** Cloud balancers keep an idle connection for up to 600 s, and lose a request if the server closes it first. */
     public static final QueryLimits DEFAULT = new QueryLimits(
-            10_000, 256 << 10, 64L << 20, Duration.ofSeconds(75), Duration.ofSeconds(10), Duration.ofMillis(50));
+            10_000, 1 << 20, 64L << 20, Duration.ofSeconds(620), Duration.ofSeconds(10), Duration.ofMillis(50));
+
+    /** Kept for block files, peers and the archive, or half of the process's descriptors if that is fewer. */
+    private static final int RESERVED_DESCRIPTORS = 4096;
 
     public QueryLimits {
         if (connections < 1 || bodyBytes < 1 || bufferedBytes < bodyBytes) {
@@ -29,5 +35,22 @@ public record QueryLimits(
         if (!idleTimeout.isPositive() || !stallTimeout.isPositive() || !queueDelay.isPositive()) {
             throw new IllegalArgumentException("the query port's timeouts must be positive");
         }
+    }
+
+    public QueryLimits withIdleTimeout(Duration timeout) {
+        return new QueryLimits(connections, bodyBytes, bufferedBytes, timeout, stallTimeout, queueDelay);
+    }
+
+    /** The same, with no more connections than leave the process descriptors for its own work. */
+    QueryLimits withinDescriptors() {
+        return within(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount());
+    }
+
+    QueryLimits within(long descriptors) {
+        // A tenth more connections than the limit are let in, to be told that they are refused.
+        long room = (descriptors - Math.min(descriptors / 2, RESERVED_DESCRIPTORS)) * 10 / 11;
+        return new QueryLimits(
+                Math.clamp(room, 1, connections), bodyBytes, bufferedBytes, idleTimeout, stallTimeout, queueDelay);
     }
 }

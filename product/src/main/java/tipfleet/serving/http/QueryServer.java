@@ -7,7 +7,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.util.concurrent.EventExecutor;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -20,37 +19,50 @@ import java.util.stream.StreamSupport;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.SetupException;
-import tipfleet.serving.admission.DiskWatch;
-import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
 
 /**
  * The query port of a replica or a gateway.
  *
- * <p>A request goes from the socket through {@link RequestDecoder} and {@link Router} into its {@link Connection}, and
- * from there to a {@link Backend}. A replica's is {@link Admissions}: the {@link TipGate} admits the request, {@link
- * Queries} answers it and {@link Responses} writes it, all on one event loop. While the {@link DiskWatch} finds the
- * data cold, other threads do the reading. A gateway's is {@link Forwarding}.
+ * <p>A request goes from the socket through {@link RequestDecoder} into its {@link ClientConnection}, and from there to
+ * its event loop's {@link Backend}. {@link Responses} writes the outcome.
  */
 public final class QueryServer implements AutoCloseable {
-    /** Longer than the gate takes to decide, so only clients that do not read are cut off by a stop. */
-    private static final Duration STOP_GRACE = Duration.ofSeconds(3);
+    /** Time for a slow client to read a large answer. Those that read nothing are dropped by their time-out anyway. */
+    private static final Duration STOP_GRACE = Duration.ofSeconds(15);
 
     /** One read of tiny pipelined requests becomes at most some 900 queued ones. */
     private static final int READ_BYTES = 16 << 10;
 
-    private final Service service;
+    private final PortState port;
     private final Map<EventExecutor, Dispatcher> dispatchers = new LinkedHashMap<>();
     private final Channel listener;
 
-    QueryServer(Endpoint endpoint, Service service, Backend.Factory backends, EventLoopGroup loops) {
-        this.service = service;
+    /**
+     * Listens on the endpoint.
+     *
+     * @param rpc only words refusals
+     * @param backends is called once for each loop, before this returns
+     * @param loops may run nothing urgent if a backend reads from disk; the caller stops them after closing the server
+     * @throws SetupException if the port cannot be bound
+     */
+    public QueryServer(
+            Endpoint endpoint,
+            QueryLimits limits,
+            RpcHandler rpc,
+            QueryMetrics metrics,
+            Function<EventLoop, ? extends Backend> backends,
+            List<Upgrade> upgrades,
+            EventLoopGroup loops) {
+        port = new PortState(limits.withinDescriptors(), rpc, metrics, upgrades);
         List<EventExecutor> executors =
                 StreamSupport.stream(loops.spliterator(), false).toList();
         for (EventExecutor loop : executors) {
-            long share = service.limits.bufferedBytes() / executors.size();
+            long share = port.limits.bufferedBytes() / executors.size();
             loop.execute(ShortSlices::forCallingThread);
-            dispatchers.put(loop, new Dispatcher(service, backends, (EventLoop) loop, share));
+            dispatchers.put(loop, new Dispatcher(port, backends.apply((EventLoop) loop), (EventLoop) loop, share));
         }
         try {
             listener = Transport.bind(loops, new InetSocketAddress(endpoint.host(), endpoint.port()), this::accept);
@@ -58,41 +70,6 @@ public final class QueryServer implements AutoCloseable {
             stopDispatchers();
             throw e;
         }
-    }
-
-    /**
-     * Listens on the endpoint.
-     *
-     * @param loops may serve many replicas, but nothing urgent, as a read from disk blocks them; the caller stops them after closing the server
-     * @throws SetupException if the port cannot be bound
-     */
-    public static QueryServer start(
-            Endpoint endpoint,
-            QueryLimits limits,
-            TipGate gate,
-            RpcHandler rpc,
-            PrometheusRegistry registry,
-            EventLoopGroup loops) {
-        return new QueryServer(
-                endpoint, new Service(limits, rpc, registry), new SnapshotSource(gate, DiskWatch.ofKernel()), loops);
-    }
-
-    /**
-     * Listens on the endpoint, and forwards every request that needs a tip.
-     *
-     * @param forwarders is called once for each loop, before this returns
-     * @param rpc only words refusals
-     * @throws SetupException if the port cannot be bound
-     */
-    public static QueryServer forwarding(
-            Endpoint endpoint,
-            QueryLimits limits,
-            Function<EventLoop, Forwarder> forwarders,
-            RpcHandler rpc,
-            PrometheusRegistry registry,
-            EventLoopGroup loops) {
-        Backend.Factory backends = (loop, responder) -> new Forwarding(forwarders.apply(loop), responder);
-        return new QueryServer(endpoint, new Service(limits, rpc, registry), backends, loops);
     }
 
     /** The port in use, which matters when the endpoint asked for any. */
@@ -105,9 +82,10 @@ public final class QueryServer implements AutoCloseable {
         dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher::wakeStreams));
     }
 
-    /** Fails the readiness check from now on, so that balancers move away, but still answers queries. */
+    /** From now on, fails the readiness check and ends each connection with its answer, so that clients move away. */
     public void drain() {
-        service.draining = true;
+        port.draining = true;
+        dispatchers.values().forEach(dispatcher -> dispatcher.execute(() -> dispatcher.tell(Upgrade.Event.DRAINING)));
     }
 
     /** Drains, stops listening, finishes the requests that have arrived, and closes every connection. */

@@ -19,6 +19,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.serving.api.Route;
@@ -26,7 +27,7 @@ import tipfleet.serving.api.Router;
 import tipfleet.serving.api.Status;
 
 /**
- * Netty's HTTP parser, with its parts joined into whole, routed {@link Request}s. Netty's own aggregator will not do:
+ * Netty's HTTP parser, with its parts joined into whole, routed {@link ParsedRequest}s. Netty's own aggregator will not do:
  * it writes its 100 and 413 responses at once, ahead of answers that earlier requests are still waiting for.
  */
 final class RequestDecoder extends HttpRequestDecoder {
@@ -36,19 +37,22 @@ final class RequestDecoder extends HttpRequestDecoder {
     static final int MAX_HEADER_BYTES = 8 << 10;
 
     private final int maxBodyBytes;
+    private final Set<String> upgrades;
     private final List<Object> parts = new ArrayList<>(2);
     private @Nullable HttpRequest head;
     private @Nullable ByteArrayOutputStream body;
     private boolean midRequest;
     private boolean stopped;
 
-    RequestDecoder(int maxBodyBytes) {
+    /** A request to upgrade to one of these protocols comes out as the {@link HttpRequest} that it is, and is the last. */
+    RequestDecoder(int maxBodyBytes, Set<String> upgrades) {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setHeadersFactory(RequestHeaders.FACTORY)
                 .setTrailersFactory(RequestHeaders.FACTORY));
         this.maxBodyBytes = maxBodyBytes;
+        this.upgrades = upgrades;
     }
 
     /** Whether part of a request has arrived and the rest has not. */
@@ -101,7 +105,7 @@ final class RequestDecoder extends HttpRequestDecoder {
             append(content.content(), out);
         }
         if (part instanceof LastHttpContent && head != null) {
-            Request request = finish(head);
+            ParsedRequest request = finish(head);
             out.add(request);
             forgetRequest();
             stopped = request.last();
@@ -110,13 +114,16 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     private void begin(HttpRequest request, List<Object> out) {
         head = request;
-        if (request.headers().isEmpty()) {
-            return;
-        }
-        if (HttpUtil.getContentLength(request, 0L) > maxBodyBytes) {
+        int hosts = ((RequestHeaders) request.headers()).hosts();
+        if (hosts > 1 || (hosts == 0 && request.protocolVersion().equals(HttpVersion.HTTP_1_1))) {
+            reject(Route.Rejected.badRequest("an HTTP/1.1 request needs exactly one Host header"), out);
+        } else if (upgrades.contains(RequestHeaders.upgradeOf(request))) {
+            out.add(request);
+            stop();
+        } else if (HttpUtil.getContentLength(request, 0L) > maxBodyBytes) {
             rejectBody(out);
         } else if (HttpUtil.is100ContinueExpected(request)) {
-            out.add(Request.internal(new Route.Continue(), false));
+            out.add(ParsedRequest.internal(new Route.Continue(), false));
         }
     }
 
@@ -131,19 +138,17 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
-    private Request finish(HttpRequest request) {
+    private ParsedRequest finish(HttpRequest request) {
         Route route = Router.route(request.method(), request.uri());
         boolean stream = route instanceof Route.Stream;
         boolean last =
                 stream || !request.protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(request);
         String known = request.headers().get(stream ? RequestHeaders.LAST_EVENT_ID : HttpHeaderNames.IF_NONE_MATCH);
         Bytes content = body == null ? Bytes.EMPTY : Bytes.wrap(body.toByteArray());
-        int weight = Request.BASE_WEIGHT_BYTES
-                + request.uri().length()
-                + (known == null ? 0 : known.length())
-                + content.length();
-        return new Request(
-                route, request.uri(), request.method().equals(HttpMethod.HEAD), last, known, content, weight);
+        boolean headOnly = request.method().equals(HttpMethod.HEAD);
+        boolean wantsEvents = ((RequestHeaders) request.headers()).acceptsEvents();
+        return new ParsedRequest(
+                route, Router.withoutAuthority(request.uri()), headOnly, last, known, wantsEvents, content);
     }
 
     private void rejectBody(List<Object> out) {
@@ -152,7 +157,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     /** After any of these the next request's start is unknown, so the connection ends. */
     private void reject(Route rejection, List<Object> out) {
-        out.add(Request.internal(rejection, true));
+        out.add(ParsedRequest.internal(rejection, true));
         stop();
     }
 

@@ -5,8 +5,10 @@ import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -34,12 +36,40 @@ final class RequestHeaders extends DefaultHttpHeaders {
             HttpHeaderNames.EXPECT,
             HttpHeaderNames.IF_NONE_MATCH,
             HttpHeaderNames.TRANSFER_ENCODING,
+            HttpHeaderNames.UPGRADE,
+            HttpHeaderNames.SEC_WEBSOCKET_KEY,
+            HttpHeaderNames.SEC_WEBSOCKET_VERSION,
             LAST_EVENT_ID);
+
+    private int hosts;
+    private boolean acceptsEvents;
+
+    /** The protocol that the request asks to change to, in lower case, or else nothing. */
+    static String upgradeOf(HttpRequest request) {
+        return request.headers().get(HttpHeaderNames.UPGRADE, "").toLowerCase(Locale.ROOT);
+    }
+
+    /** How many Host headers there were. */
+    int hosts() {
+        return hosts;
+    }
+
+    boolean acceptsEvents() {
+        return acceptsEvents;
+    }
 
     @Override
     public HttpHeaders add(CharSequence name, Object value) {
         // Checked even when dropped: "Transfer-Encoding : chunked" must not mean one thing here and another to a proxy.
         DefaultHttpHeadersFactory.headersFactory().getNameValidator().validateName(name);
+        if (HttpHeaderNames.HOST.contentEqualsIgnoreCase(name)) {
+            hosts++;
+            return this;
+        }
+        if (HttpHeaderNames.ACCEPT.contentEqualsIgnoreCase(name)) {
+            acceptsEvents |= value.toString().contains("text/event-stream");
+            return this;
+        }
         if (!KEPT.contains(AsciiString.of(name).toLowerCase())) {
             return this;
         }

@@ -1,19 +1,23 @@
 package tipfleet.serving.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.DateFormatter;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Date;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.Tip;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
-import tipfleet.serving.api.BlockName;
 import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
+import tipfleet.serving.api.Subscription;
 
 /**
  * Writes whole HTTP responses. Header lines are encoded once, or once a tip, and none holds a client's text. One event
@@ -28,112 +32,142 @@ final class Responses {
     private static final String JSON = "Content-Type: application/json";
     private static final String ANY_ORIGIN = "Access-Control-Allow-Origin: *";
     private static final String EXPOSE = "Access-Control-Expose-Headers: *";
+
+    /** With {@code no-cache}, a browser would still show a stored answer when its user goes back. */
     private static final String NO_STORE = "Cache-Control: no-store";
 
     private static final byte[] UNNAMED = lines(JSON, NO_STORE, ANY_ORIGIN);
     private static final byte[] REFUSED = lines(JSON, NO_STORE, ANY_ORIGIN, EXPOSE, "Retry-After: 1");
     private static final byte[] METRICS = lines("Content-Type: " + Metrics.CONTENT_TYPE, NO_STORE);
 
-    private final QueryMetrics metrics;
-    private final Bodies bodies;
-    private @Nullable TipHeaders latest;
+    /** X-Accel-Buffering stops nginx holding events back. */
+    private static final byte[] EVENTS = lines("Content-Type: text/event-stream", NO_STORE, "X-Accel-Buffering: no");
 
-    Responses(QueryMetrics metrics, Bodies bodies) {
-        this.bodies = bodies;
+    private final QueryMetrics metrics;
+    private final RpcHandler rpc;
+    private final Bodies bodies = new Bodies();
+    private @Nullable TipHeaders latest;
+    private long dateSecond;
+    private byte[] date = {};
+
+    Responses(QueryMetrics metrics, RpcHandler rpc) {
         this.metrics = metrics;
+        this.rpc = rpc;
     }
 
-    /** Only an answer that was admitted just now can say "not modified", so no cache in between breaks P2. */
-    void answer(ByteBuf out, Request request, Tip tip, Answer answer) {
-        TipHeaders headers = headersOf(tip);
-        if (answer.status() != Status.OK) {
-            write(out, request, answer.status(), headers.uncacheable, answer.body());
+    /** Only an answer that was admitted just now can say "not modified", so a client's own copy never breaks P2. */
+    void answer(ResponseWriter out, PendingRequest to, @Nullable TipName tip, Answer answer) {
+        if (tip == null) {
+            write(out, to, answer.status(), UNNAMED, answer.body());
+        } else if (answer.status() != Status.OK || to.request.route() instanceof Route.Rpc) {
+            write(out, to, answer.status(), headersOf(tip).untagged, answer.body());
         } else {
-            String known = request.known();
+            TipHeaders headers = headersOf(tip);
+            String known = to.request.known();
             boolean unchanged = known != null && (known.contains(headers.entityTag) || known.equals("*"));
-            write(out, request, unchanged ? Status.NOT_MODIFIED : Status.OK, headers.cacheable, answer.body());
+            write(out, to, unchanged ? Status.NOT_MODIFIED : Status.OK, headers.tagged, answer.body());
         }
     }
 
-    void rpcReply(ByteBuf out, Request request, Tip tip, RpcHandler.Reply reply) {
-        byte[] headers = reply.namesBlock() ? headersOf(tip).uncacheable : UNNAMED;
-        write(out, request, Status.of(reply.status()), headers, ByteBuffer.wrap(reply.body()));
+    /** In the form that the route's clients retry. A browser's EventSource gives up for good at any status but 200. */
+    void refusal(ResponseWriter out, PendingRequest to, Refused refused) {
+        ParsedRequest request = to.request;
+        if (request.route() instanceof Route.Rpc) {
+            byte[] body = rpc.refuse(request.body().array(), refused.message());
+            write(out, to, Status.TOO_MANY_REQUESTS, UNNAMED, ByteBuffer.wrap(body));
+        } else if (request.route() instanceof Route.Stream && request.wantsEvents() && !request.headOnly()) {
+            streamHead(out, to, null);
+            streamEnd(out, refused);
+        } else {
+            write(out, to, Status.UNAVAILABLE, REFUSED, bodies.refusal(refused));
+        }
     }
 
-    void refusal(ByteBuf out, Request request, Refused refused) {
-        write(out, request, Status.UNAVAILABLE, REFUSED, bodies.refusal(refused));
+    void readiness(ResponseWriter out, PendingRequest to, @Nullable Refused unready) {
+        if (unready == null) {
+            write(out, to, Status.OK, UNNAMED, bodies.health("ready"));
+        } else {
+            refusal(out, to, unready);
+        }
     }
 
-    /** JSON that names no block. */
-    void plain(ByteBuf out, Request request, Status status, ByteBuffer body) {
-        write(out, request, status, UNNAMED, body);
+    void metrics(ResponseWriter out, PendingRequest to, byte[] text) {
+        write(out, to, Status.OK, METRICS, ByteBuffer.wrap(text));
     }
 
-    void metrics(ByteBuf out, Request request, byte[] text) {
-        write(out, request, Status.OK, METRICS, ByteBuffer.wrap(text));
+    /** A response that depends on the request alone. */
+    void fixed(ResponseWriter out, PendingRequest to, Route.Ungated route) {
+        switch (route) {
+            case Route.Live _ -> write(out, to, Status.OK, UNNAMED, bodies.health("live"));
+            case Route.Continue _ ->
+                out.buffer().writeBytes(Status.CONTINUE.line).writeBytes(END_OF_LINE);
+            case Route.Preflight(String methods) -> write(out, to, Status.NO_CONTENT, preflight(methods), NOTHING);
+            case Route.WrongMethod(String methods) ->
+                write(
+                        out,
+                        to,
+                        Status.METHOD_NOT_ALLOWED,
+                        lines(JSON, NO_STORE, ANY_ORIGIN, "Allow: " + methods),
+                        bodies.rejection("method_not_allowed", "this route takes " + methods));
+            case Route.Rejected(Status status, String code, String message) ->
+                write(out, to, status, UNNAMED, bodies.rejection(code, message));
+            case Route.Ready _, Route.Metrics _ -> throw new IllegalArgumentException(route + " depends on the server");
+        }
     }
 
-    void preflight(ByteBuf out, Request request, String methods) {
-        byte[] headers = lines(
+    /** The stream has no length: it ends with the connection. */
+    void streamHead(ResponseWriter out, PendingRequest to, @Nullable TipName tip) {
+        begin(out, to, Status.OK)
+                .writeBytes(EVENTS)
+                .writeBytes(tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming)
+                .writeBytes(END_OF_LINE);
+    }
+
+    void streamEnd(ResponseWriter out, Refused refused) {
+        out.body(Subscription.end(refused, bodies));
+    }
+
+    private void write(ResponseWriter out, PendingRequest to, Status status, byte[] headers, ByteBuffer body) {
+        ByteBuf head = begin(out, to, status).writeBytes(headers);
+        if (status.allowsBody()) {
+            head.writeBytes(CONTENT_LENGTH).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
+            head.writeBytes(END_OF_LINE);
+        }
+        head.writeBytes(END_OF_LINE);
+        if (status.allowsBody() && !to.request.headOnly()) {
+            out.body(body);
+        }
+    }
+
+    private ByteBuf begin(ResponseWriter out, PendingRequest to, Status status) {
+        metrics.responded(to.request.route(), status, to.arrivedNanos);
+        ByteBuf head = out.buffer().writeBytes(status.line).writeBytes(date());
+        return to.last ? head.writeBytes(CLOSE) : head;
+    }
+
+    private byte[] date() {
+        long second = System.currentTimeMillis() / 1000;
+        if (second != dateSecond) {
+            dateSecond = second;
+            date = lines("Date: " + DateFormatter.format(Date.from(Instant.ofEpochSecond(second))));
+        }
+        return date;
+    }
+
+    private TipHeaders headersOf(TipName tip) {
+        if (latest == null || !latest.tip.equals(tip)) {
+            latest = new TipHeaders(tip);
+        }
+        return latest;
+    }
+
+    private static byte[] preflight(String methods) {
+        return lines(
                 "Allow: " + methods,
                 ANY_ORIGIN,
                 "Access-Control-Allow-Methods: " + methods,
                 "Access-Control-Allow-Headers: *",
                 "Access-Control-Max-Age: 86400");
-        write(out, request, Status.NO_CONTENT, headers, NOTHING);
-    }
-
-    void wrongMethod(ByteBuf out, Request request, String methods) {
-        ByteBuffer body = bodies.rejection("method_not_allowed", "this route takes " + methods);
-        write(out, request, Status.METHOD_NOT_ALLOWED, lines(JSON, NO_STORE, ANY_ORIGIN, "Allow: " + methods), body);
-    }
-
-    void proceed(ByteBuf out) {
-        out.writeBytes(Status.CONTINUE.line).writeBytes(END_OF_LINE);
-    }
-
-    /** The stream has no length: it ends with the connection. X-Accel-Buffering stops nginx holding events back. */
-    void streamHead(ByteBuf out, Request request, Tip tip) {
-        metrics.responded(request.route(), Status.OK);
-        out.writeBytes(Status.OK.line)
-                .writeBytes(lines("Content-Type: text/event-stream", NO_STORE, "X-Accel-Buffering: no"))
-                .writeBytes(headersOf(tip).naming)
-                .writeBytes(CLOSE)
-                .writeBytes(END_OF_LINE);
-    }
-
-    /** A replica's response, whose header lines give its length unless it is a stream's. */
-    void relayed(ByteBuf out, Request request, Status status, String headers, ByteBuf body) {
-        metrics.responded(request.route(), status);
-        // In bulk: Netty writes characters one at a time.
-        out.writeBytes(status.line).writeBytes(headers.getBytes(ISO_8859_1));
-        if (request.last()) {
-            out.writeBytes(CLOSE);
-        }
-        out.writeBytes(END_OF_LINE).writeBytes(body, body.readerIndex(), body.readableBytes());
-    }
-
-    private void write(ByteBuf out, Request request, Status status, byte[] headers, ByteBuffer body) {
-        metrics.responded(request.route(), status);
-        out.writeBytes(status.line).writeBytes(headers);
-        if (request.last()) {
-            out.writeBytes(CLOSE);
-        }
-        if (status.allowsBody()) {
-            out.writeBytes(CONTENT_LENGTH).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
-            out.writeBytes(END_OF_LINE);
-        }
-        out.writeBytes(END_OF_LINE);
-        if (status.allowsBody() && !request.headOnly()) {
-            out.writeBytes(body);
-        }
-    }
-
-    private TipHeaders headersOf(Tip tip) {
-        if (latest == null || !latest.tip.equals(tip)) {
-            latest = new TipHeaders(tip);
-        }
-        return latest;
     }
 
     private static byte[] lines(String... lines) {
@@ -141,25 +175,21 @@ final class Responses {
     }
 
     private static final class TipHeaders {
-        final Tip tip;
+        final TipName tip;
         final String entityTag;
         final byte[] naming;
-        final byte[] cacheable;
-        final byte[] uncacheable;
+        final byte[] tagged;
+        final byte[] untagged;
 
-        TipHeaders(Tip tip) {
+        TipHeaders(TipName tip) {
             this.tip = tip;
             // A URL's body is a function of the tip's block (P1), so its hash is a strong tag on every replica.
             entityTag = '"' + tip.block().hash().toString() + '"';
             String names = String.join(
-                    "\r\n",
-                    "Ledger-Block: " + BlockName.of(tip.block().header()),
-                    "Ledger-Epoch: " + tip.epoch(),
-                    ANY_ORIGIN,
-                    EXPOSE);
+                    "\r\n", "Ledger-Block: " + tip.block(), "Ledger-Epoch: " + tip.epoch(), ANY_ORIGIN, EXPOSE);
             naming = lines(names);
-            cacheable = lines(JSON, "Cache-Control: no-cache", "ETag: " + entityTag, names);
-            uncacheable = lines(JSON, NO_STORE, names);
+            tagged = lines(JSON, NO_STORE, "ETag: " + entityTag, names);
+            untagged = lines(JSON, NO_STORE, names);
         }
     }
 }

@@ -3,21 +3,26 @@ package tipfleet.serving.http;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 
-/** Passes what Netty says about one socket to its {@link Connection} and their {@link Dispatcher}. */
+/** Passes what Netty says about one socket to its {@link ClientConnection} and their {@link Dispatcher}. */
 final class SocketEvents extends ChannelInboundHandlerAdapter {
-    private final Connection connection;
+    private final ClientConnection connection;
     private final Dispatcher dispatcher;
 
-    SocketEvents(Connection connection, Dispatcher dispatcher) {
+    SocketEvents(ClientConnection connection, Dispatcher dispatcher) {
         this.connection = connection;
         this.dispatcher = dispatcher;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        connection.received((Request) message);
+        if (message instanceof ParsedRequest request) {
+            connection.received(request);
+        } else {
+            dispatcher.upgrade(connection, context.channel(), (HttpRequest) message);
+        }
     }
 
     @Override
@@ -41,7 +46,7 @@ final class SocketEvents extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (!(cause instanceof IOException)) {
-            dispatcher.service.failed(cause);
+            dispatcher.port.metrics.failed(cause);
         }
         context.close();
     }

@@ -25,12 +25,13 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Standing;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Folders;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
-import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.storage.store.BlockStore;
 
 /** A real store, gate and query server over the {@link PracticeLedger}, with clients. Its threads inherit the caller's priority. */
@@ -73,8 +74,13 @@ final class Rehearsal implements WarmUp.Practice {
         gate = new Gate(store, new AtOnce());
         loop = Transport.eventLoops("warm-up", 1);
         parts.add(() -> Transport.stop(loop));
-        QueryServer server = parts.add(
-                QueryServer.start(new Endpoint(HOST, 0), LIMITS, gate, new JsonRpc(), new PrometheusRegistry(), loop));
+        QueryServer server = parts.add(QueryPort.start(
+                "rehearsal",
+                new Endpoint(HOST, 0),
+                LIMITS,
+                Network.loopback(Credentials.generate()),
+                QueryPort.source(gate, new PrometheusRegistry(), LIMITS),
+                loop));
         address = new InetSocketAddress(HOST, server.port());
         while (clients.size() < CLIENTS) {
             clients.add(parts.add(new PracticeClient(address)));

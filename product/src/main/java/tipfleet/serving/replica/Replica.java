@@ -26,7 +26,6 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
-import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
@@ -81,14 +80,13 @@ public final class Replica implements AutoCloseable {
         TipPolls polls = parts.add(TipPolls.ofReplica(network, control, settings.coordinators()));
         session =
                 new SessionHost(settings.id(), addresses, chainFile.storedCopy(), control, polls, store, new Wiring());
-        queries = QueryServer.start(
+        queries = QueryPort.start(
+                settings.id(),
                 new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
                 QueryLimits.DEFAULT,
-                session.gate(),
-                new JsonRpc(),
-                metrics,
+                network,
+                QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT),
                 loops.queries());
-
         peerApi.start();
         if (warmUp.isWorthWaitingFor()) {
             PeerApi.rehearse(network, peerApi.endpoint());

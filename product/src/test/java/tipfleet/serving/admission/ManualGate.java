@@ -10,6 +10,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.api.ListSnapshot;
 import tipfleet.storage.store.DamagedDataException;
 
@@ -71,6 +72,19 @@ public final class ManualGate implements TipGate {
             case HOLD -> held.add(callback);
             case REFUSE -> callback.accept(CUT_OFF);
         }
+    }
+
+    @Override
+    public void admit(long epoch, Hash block, Consumer<Admission> callback) {
+        if (mode == Mode.REFUSE || tip().epoch() == epoch) {
+            admit(callback);
+        } else {
+            callback.accept(new Refused(UNKNOWN_TIP, "another tip"));
+        }
+    }
+
+    public Tip tip() {
+        return current.tip();
     }
 
     @Override

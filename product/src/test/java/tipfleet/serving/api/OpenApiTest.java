@@ -73,7 +73,7 @@ class OpenApiTest {
                 "/health/ready",
                 "/metrics");
         List<String> calls =
-                List.of(CALL, "[" + CALL + ",1]", "{", CALL.replace("blockNumber", "x"), " ".repeat(300_000));
+                List.of(CALL, "[" + CALL + ",1]", "{", CALL.replace("blockNumber", "x"), " ".repeat(1_100_000));
 
         String notification = CALL.replace("\"id\":1,", "");
         api.check(

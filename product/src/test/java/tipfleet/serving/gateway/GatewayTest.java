@@ -1,238 +1,344 @@
 package tipfleet.serving.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static tipfleet.serving.http.TestServer.eventually;
 
 import java.io.IOException;
-import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tipfleet.runtime.os.Resources;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
 import tipfleet.serving.gateway.ScriptedReplica.Mood;
 import tipfleet.serving.http.Wire;
 
 class GatewayTest {
-    private static final String TIP = Wire.request("GET", "/v1/tip");
+    private static final String BODY = "{\"jsonrpc\":\"2.0\",\"id\":7,\"method\":\"eth_blockNumber\"}";
+    private static final String CALL = Wire.post("/rpc", BODY);
     private static final String STREAM = Wire.request("GET", "/v1/stream");
-    private static final String CALL =
-            Wire.post("/rpc", "{\"jsonrpc\":\"2.0\",\"id\":7,\"method\":\"eth_blockNumber\"}");
 
     private final ScriptedReplica first = new ScriptedReplica("first");
     private final ScriptedReplica second = new ScriptedReplica("second");
-    private final Gateway gateway =
-            new Gateway(GatewaySettings.onLoopback(0), List.of(first.address(), second.address()));
+    private final TestGateway front = new TestGateway(2, () -> tip(1), first.endpoint(), second.endpoint());
 
     @BeforeEach
     void awaitBothReplicas() {
-        awaitReady(2);
+        front.awaitReady(2);
     }
 
     @AfterEach
     void stop() {
-        gateway.close();
+        front.close();
         first.close();
         second.close();
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REFUSING", "HANGING_UP", "BABBLING", "UNREADY", "PAUSED"})
+    @EnumSource(names = {"REFUSING", "HANGING_UP", "BABBLING", "UNREADY"})
     void clientsNeverNoticeOneBadReplica(Mood mood) throws IOException {
         first.mood = mood;
 
-        for (int i = 0; i < 20; i++) {
-            assertThat(send(TIP).body()).isEqualTo("second");
-            assertThat(send(CALL).body()).isEqualTo("second");
-            try (Wire stream = new Wire(gateway.port())) {
-                stream.send(STREAM).readHead();
-                assertThat(stream.event()).containsEntry("data", "second");
+        assertAllComeFromSecond();
+    }
+
+    @Test
+    void clientsNeverNoticeAPausedReplicaWhichLeavesTheRotationAndReturns() throws IOException {
+        first.pause();
+
+        assertAllComeFromSecond();
+        front.awaitReady(1);
+        first.resume();
+        front.awaitReady(2);
+    }
+
+    @Test
+    void everyAnswerEchoesItsOwnRequestUnderHedgesResetsAndNewTips() throws Exception {
+        first.mood = Mood.ERRATIC;
+        second.mood = Mood.ERRATIC;
+        AtomicLong epoch = new AtomicLong(1);
+        front.tip = () -> tip(epoch.get());
+        AtomicInteger answered = new AtomicInteger();
+        Callable<Void> client = () -> {
+            try (Wire wire = new Wire(front.port())) {
+                for (int round = 0; round < 40; round++) {
+                    long oldest = round % 10 == 0 ? epoch.incrementAndGet() : epoch.get();
+                    List<String> targets = Stream.of("", "", "/transactions", "", "", "")
+                            .map(page ->
+                                    "/v1/blocks/" + ThreadLocalRandom.current().nextInt(1 << 30) + page)
+                            .toList();
+                    wire.send(targets.stream().map(GatewayTest::get).collect(Collectors.joining()));
+                    for (String target : targets) {
+                        answered.addAndGet(assertEchoes(wire.read(), target, oldest) ? 1 : 0);
+                    }
+                }
             }
+            return null;
+        };
+
+        try (ExecutorService clients = Executors.newFixedThreadPool(8)) {
+            for (var done : clients.invokeAll(Collections.nCopies(8, client))) {
+                done.get();
+            }
+        }
+
+        assertThat(answered.get()).isGreaterThan(8 * 40 * 6 * 9 / 10);
+        assertThat(front.metric("hedges_total")).isPositive();
+        assertThat(front.metric("retries_total")).isPositive();
+    }
+
+    @Test
+    void answerWaitsForAPollSentAfterItsRequestAndIsAskedAgainIfTheTipHasMoved() throws IOException {
+        onlyFirst();
+        front.holdingPolls = true;
+        front.tip = () -> tip(2);
+        try (Wire client = new Wire(front.port()).send(get("/v1/tip"))) {
+            eventually().until(() -> first.calls.get() == 1);
+            front.holdingPolls = false;
+
+            Wire.Response response = client.read();
+
+            assertThat(response.body()).isEqualTo("first 2 /v1/tip");
+            assertThat(response.headers()).containsEntry("Ledger-Epoch", "2");
         }
     }
 
     @Test
-    void queryThatIsLateAtAHealthyReplicaIsAskedOfAnother() throws IOException {
+    void withNoProofNothingIsPassedOnThoughReplicasAnswer() throws IOException {
+        front.holdingPolls = true;
+        front.tip = () -> null;
+        try (Wire client = new Wire(front.port()).send(get("/v1/tip"))) {
+            eventually().until(() -> first.calls.get() + second.calls.get() > 0);
+            front.holdingPolls = false;
+
+            assertThat(client.read().at("/error/code")).isEqualTo("coordinator_unreachable");
+            assertThat(client.get("/health/ready").status()).isEqualTo(503);
+            front.tip = () -> TipId.of(1, null);
+            assertThat(client.get("/v1/tip").at("/error/code")).isEqualTo("no_tip");
+        }
+    }
+
+    @Test
+    void replicaOfAnotherFleetIsNeverAsked() throws IOException {
+        try (var stray = new ScriptedReplica("stray", Network.loopback(Credentials.generate()))) {
+            front.gateway.setReplicas(List.of(stray.endpoint(), second.endpoint()));
+
+            assertAllComeFromSecond();
+            assertThat(stray.calls).hasValue(0);
+        }
+    }
+
+    @Test
+    void queryThatIsLateAtAHealthyReplicaIsAskedOfAnotherAndCancelledThere() throws IOException {
         first.mood = Mood.WORKING;
 
-        while (first.queries.get() < 3) {
-            assertThat(send(TIP).body()).isEqualTo("second");
+        for (int i = 0; first.calls.get() < 3; i++) {
+            assertThat(front.send(get("/v1/blocks/" + i)).body()).isEqualTo("second 1 /v1/blocks/" + i);
         }
 
-        assertThat(metric("hedges_total")).isPositive();
+        assertThat(front.metric("hedges_total")).isPositive();
+        eventually().until(() -> !first.isKeepingACall());
     }
 
     @Test
     void losingHedgeDoesNotAnswerTheConnectionsNextRequest() throws IOException {
         first.mood = Mood.WORKING;
         second.mood = Mood.WORKING;
-        try (Wire client = new Wire(gateway.port()).send(TIP)) {
-            soon().until(() -> first.isKeepingAQuery() && second.isKeepingAQuery());
+        try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
+            eventually().until(() -> first.isKeepingACall() && second.isKeepingACall());
             first.answerKept();
-            assertThat(client.read().body()).isEqualTo("first");
+            assertThat(client.read().body()).isEqualTo("first 1 /v1/blocks/1");
+            onlyFirst();
 
-            gateway.setReplicas(List.of(first.address()));
-            soon().until(() -> metric("replicas_ready") == 1);
-            client.send(TIP);
-            soon().until(first::isKeepingAQuery);
+            client.send(get("/v1/blocks/2"));
+            eventually().until(first::isKeepingACall);
             second.answerKept();
-            soon().until(second.connections::isEmpty);
             first.answerKept();
 
-            assertThat(client.read().body()).isEqualTo("first");
+            assertThat(client.read().body()).isEqualTo("first 1 /v1/blocks/2");
         }
     }
 
     @Test
-    void longCallAtAReplicaThatIsWorkingOnItIsWaitedFor() throws IOException {
-        gateway.setReplicas(List.of(first.address()));
-        awaitReady(1);
+    void longCallAtAReplicaThatIsAliveIsWaitedForAndHoldsUpNoOther() throws IOException {
+        onlyFirst();
         first.mood = Mood.WORKING;
-
-        try (Wire client = new Wire(gateway.port()).send(CALL)) {
-            int longerThanPatience = first.healthChecks.get() + (int) (Errand.PATIENCE_MICROS / Upstream.SWEEP_MICROS);
-            soon().until(() -> first.healthChecks.get() > longerThanPatience);
+        try (Wire client = new Wire(front.port()).send(CALL)) {
+            eventually().until(first::isKeepingACall);
+            first.mood = Mood.ANSWERING;
+            long sentNanos = System.nanoTime();
+            while (System.nanoTime() - sentNanos < HedgedCall.PATIENCE_NANOS * 3 / 2) {
+                assertThat(front.send(get("/v1/tip")).body()).isEqualTo("first 1 /v1/tip");
+            }
             first.answerKept();
 
-            assertThat(client.read().body()).isEqualTo("first");
+            assertThat(client.read().body()).isEqualTo("first 1 /rpc" + BODY);
+            assertThat(first.links()).isEqualTo(1);
         }
     }
 
     @Test
-    void queryThatIsLostOnALossyLinkIsRefusedBeforeItsAttemptTimesOut() throws IOException {
-        gateway.setReplicas(List.of(first.address()));
-        awaitReady(1);
-        first.mood = Mood.LOSSY;
-
-        assertThat(send(TIP).at("/error/code")).isEqualTo("no_replica");
-        assertThat(first.isKeepingAQuery()).isTrue();
-    }
-
-    @Test
-    void queryThatEveryReplicaRefusesGoesRoundOnlySoOften() throws IOException {
+    void queryThatEveryReplicaRefusesGoesRoundOnlySoOftenAndEjectsNone() throws IOException {
         first.mood = Mood.REFUSING;
         second.mood = Mood.REFUSING;
 
-        assertThat(send(TIP).status()).isEqualTo(503);
-        assertThat(first.queries.get() + second.queries.get()).isBetween(2, Errand.MAX_ATTEMPTS);
+        assertThat(front.send(get("/v1/tip")).at("/error/message")).contains("overloaded");
+        assertThat(first.calls.get() + second.calls.get()).isBetween(2, HedgedCall.MAX_ATTEMPTS);
+        assertThat(front.metric("replicas_ready")).isEqualTo(2);
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"HANGING_UP", "UNREADY", "PAUSED"})
+    @EnumSource(names = {"HANGING_UP", "UNREADY"})
     void withNoGoodReplicaEachInterfaceGetsItsOwnFormOfRefusal(Mood mood) throws IOException {
         first.mood = mood;
         second.mood = mood;
 
-        Wire.Response call = send(CALL);
+        assertAllAreRefused();
+    }
+
+    @Test
+    void withEveryReplicaSilentRequestsAreRefusedAndLinksAreDialledAfresh() throws IOException {
+        first.pause();
+        second.pause();
+
+        assertAllAreRefused();
+        second.resume();
+        front.awaitReady(1);
+    }
+
+    @Test
+    void replicaThatIsTakenOffTheListFinishesItsRequestAndGetsNoMore() throws IOException {
+        onlyFirst();
+        first.mood = Mood.WORKING;
+        second.mood = Mood.WORKING;
+        try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
+            eventually().until(() -> first.calls.get() == 1);
+            front.gateway.setReplicas(List.of(second.endpoint()));
+            eventually().until(() -> second.calls.get() == 1);
+            first.answerKept();
+
+            assertThat(client.read().body()).isEqualTo("first 1 /v1/blocks/1");
+        }
+        second.mood = Mood.ANSWERING;
+
+        assertAllComeFromSecond();
+        assertThat(first.calls).hasValue(1);
+        eventually().until(() -> first.links() == 0);
+    }
+
+    @Test
+    void drainingReplicaLeavesTheRotation() {
+        first.server.drain();
+
+        front.awaitReady(1);
+    }
+
+    @Test
+    void streamOutlivesItsReplicaAndEndsWithTheProofs() throws IOException {
+        onlyFirst();
+        try (Wire client = new Wire(front.port()).send(STREAM)) {
+            client.readHead();
+            assertThat(client.event()).containsEntry("data", "first");
+
+            front.gateway.setReplicas(List.of(second.endpoint()));
+            front.tip = () -> tip(2);
+            eventually().until(() -> client.event().get("data").equals("second"));
+            front.tip = () -> null;
+
+            eventually().until(() -> client.event().get("event").equals("unavailable"));
+            assertThat(client.closedByServer()).isTrue();
+        }
+    }
+
+    @Test
+    void clientThatLeavesCancelsItsCallAtTheReplica() throws IOException {
+        onlyFirst();
+        first.mood = Mood.WORKING;
+        try (Wire _ = new Wire(front.port()).send(CALL)) {
+            eventually().until(first::isKeepingACall);
+        }
+
+        eventually().until(() -> !first.isKeepingACall());
+    }
+
+    @Test
+    void stopEndsStreamsAtOnceAndWaitsForAnswers() throws Exception {
+        onlyFirst();
+        try (Wire subscriber = new Wire(front.port()).send(STREAM);
+                Wire asker = new Wire(front.port())) {
+            subscriber.readHead();
+            first.mood = Mood.WORKING;
+            asker.send(CALL);
+            eventually().until(first::isKeepingACall);
+
+            Thread stopping = Thread.startVirtualThread(front.gateway::close);
+            eventually().until(() -> subscriber.event().get("data").contains("stopping"));
+            first.answerKept();
+
+            assertThat(asker.readAll()).extracting(Wire.Response::status).containsExactly(200);
+            stopping.join();
+        }
+    }
+
+    private void onlyFirst() {
+        front.gateway.setReplicas(List.of(first.endpoint()));
+        front.awaitReady(1);
+    }
+
+    private void assertAllComeFromSecond() throws IOException {
+        for (int i = 0; i < 20; i++) {
+            assertThat(front.send(get("/v1/blocks/" + i)).body()).isEqualTo("second 1 /v1/blocks/" + i);
+            assertThat(front.send(CALL).body()).isEqualTo("second 1 /rpc" + BODY);
+            try (Wire stream = new Wire(front.port())) {
+                stream.send(STREAM).readHead();
+                assertThat(stream.event()).containsEntry("data", "second");
+            }
+        }
+    }
+
+    private void assertAllAreRefused() throws IOException {
+        Wire.Response call = front.send(CALL);
         assertThat(call.status()).isEqualTo(429);
         assertThat(call.headers()).doesNotContainKey("Retry-After");
         assertThat(List.of(call.at("/id"), call.at("/error/code"))).containsExactly("7", "-32005");
-        for (String request : List.of(TIP, STREAM)) {
-            Wire.Response query = send(request);
+        for (String request : List.of(get("/v1/tip"), STREAM)) {
+            Wire.Response query = front.send(request);
             assertThat(query.status()).isEqualTo(503);
             assertThat(query.headers()).containsKey("Retry-After");
             assertThat(query.at("/error/code")).isEqualTo("no_replica");
         }
     }
 
-    @Test
-    void pausedReplicaLeavesTheRotationAndReturns() {
-        first.mood = Mood.PAUSED;
-        awaitReady(1);
-
-        first.mood = Mood.ANSWERING;
-        awaitReady(2);
-    }
-
-    @Test
-    void connectionsToAMachineThatFellSilentAreAllGivenUpAtOnce() throws IOException {
-        gateway.setReplicas(List.of(first.address()));
-        awaitReady(1);
-        first.mood = Mood.WORKING;
-        try (Resources clients = new Resources()) {
-            for (int i = 0; i < 100; i++) {
-                clients.add(new Wire(gateway.port())).send(TIP);
-            }
-            soon().until(() -> first.queries.get() >= 100);
-            first.answerKept();
+    /** Returns false for a refusal. */
+    private static boolean assertEchoes(Wire.Response response, String target, long oldestEpoch) {
+        if (response.status() == 503) {
+            return false;
         }
-
-        first.mood = Mood.PAUSED;
-
-        soon().until(() -> first.connections.size() <= 1);
+        String[] echo = response.body().strip().split(" ", -1);
+        assertThat(echo[2]).isEqualTo(target);
+        assertThat(Long.parseLong(echo[1])).isGreaterThanOrEqualTo(oldestEpoch);
+        assertThat(response.headers()).containsEntry("Ledger-Epoch", echo[1]);
+        return true;
     }
 
-    @Test
-    void replicaThatIsTakenOffTheListFinishesItsRequestAndGetsNoMore() throws IOException {
-        gateway.setReplicas(List.of(first.address()));
-        awaitReady(1);
-        first.mood = Mood.WORKING;
-        second.mood = Mood.WORKING;
-
-        try (Wire client = new Wire(gateway.port()).send(TIP)) {
-            soon().until(() -> first.queries.get() == 1);
-            gateway.setReplicas(List.of(second.address()));
-            soon().until(() -> second.queries.get() == 1);
-            first.answerKept();
-
-            assertThat(client.read().body()).isEqualTo("first");
-        }
-        second.mood = Mood.ANSWERING;
-        for (int i = 0; i < 10; i++) {
-            assertThat(send(TIP).body()).isEqualTo("second");
-        }
-        assertThat(first.queries).hasValue(1);
+    private static String get(String target) {
+        return Wire.request("GET", target);
     }
 
-    @Test
-    void streamEndsWhenItsReplicaFallsSilent() throws IOException {
-        try (Wire client = new Wire(gateway.port()).send(STREAM)) {
-            client.readHead();
-            client.event();
-
-            assertThat(client.closedByServer()).isTrue();
-        }
-    }
-
-    @Test
-    void clientThatLeavesAStreamFreesTheReplicasConnection() throws IOException {
-        try (Wire client = new Wire(gateway.port()).send(STREAM)) {
-            client.readHead();
-            client.event();
-        }
-
-        soon().until(() -> Stream.concat(first.streams.stream(), second.streams.stream())
-                // Comments keep the stream from ending by silence.
-                .map(channel -> channel.writeAndFlush(channel.alloc().buffer().writeByte('\n')))
-                .noneMatch(written -> written.channel().isOpen()));
-    }
-
-    private void awaitReady(int replicas) {
-        soon().until(() -> metric("replicas_ready") == replicas);
-    }
-
-    private double metric(String name) throws IOException {
-        String prefix = "tipfleet_gateway_" + name + " ";
-        return send(Wire.request("GET", "/metrics"))
-                .body()
-                .lines()
-                .filter(line -> line.startsWith(prefix))
-                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private Wire.Response send(String request) throws IOException {
-        try (Wire wire = new Wire(gateway.port())) {
-            return wire.send(request).read();
-        }
-    }
-
-    private static ConditionFactory soon() {
-        return await().pollInterval(Duration.ofMillis(5)).atMost(Duration.ofSeconds(30));
+    private static TipId tip(long epoch) {
+        return new TipId(1, epoch, epoch, new Hash(0, 0, 0, epoch));
     }
 }

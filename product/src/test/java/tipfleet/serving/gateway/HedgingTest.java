@@ -13,23 +13,23 @@ class HedgingTest {
     @Test
     void stallsInAFifthOfTheAnswersHardlyMoveTheDelay() {
         for (int i = 0; i < 10_000; i++) {
-            hedging.answered(i % 5 == 0 ? 30_000 : random.nextLong(1_400, 1_800));
+            hedging.answered(i % 5 == 0 ? 30_000_000 : random.nextLong(1_400_000, 1_800_000));
         }
 
-        assertThat(hedging.delayMicros()).isCloseTo(Hedging.MEDIANS_UNTIL_LATE * 1_650L, withinPercentage(5));
+        assertThat(hedging.delayNanos()).isCloseTo(Hedging.MEDIANS_UNTIL_LATE * 1_650_000L, withinPercentage(5));
     }
 
     @Test
     void delayFollowsTheQueuesUpAndDownAgain() {
         for (int i = 0; i < 5_000; i++) {
-            hedging.answered(100_000);
+            hedging.answered(100_000_000);
         }
-        assertThat(hedging.delayMicros()).isGreaterThan(100_000);
+        assertThat(hedging.delayNanos()).isGreaterThan(100_000_000);
 
         for (int i = 0; i < 5_000; i++) {
-            hedging.answered(100);
+            hedging.answered(100_000);
         }
-        assertThat(hedging.delayMicros()).isEqualTo(Hedging.SHORTEST_DELAY_MICROS);
+        assertThat(hedging.delayNanos()).isEqualTo(Hedging.SHORTEST_DELAY_NANOS);
     }
 
     @Test

@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.os.SetupException;
-import tipfleet.serving.balance.ReplicaUrls;
 
 class ListWatchTest {
     @TempDir
@@ -37,9 +37,7 @@ class ListWatchTest {
         Files.delete(file);
         assertThat(watch.poll()).isEmpty();
 
-        assertThat(watch.current())
-                .extracting(replica -> replica.socket().getPort())
-                .containsExactly(1);
+        assertThat(watch.current()).extracting(Endpoint::port).containsExactly(1);
     }
 
     @Test

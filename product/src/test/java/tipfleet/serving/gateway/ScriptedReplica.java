@@ -4,127 +4,162 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
-import tipfleet.serving.balance.ReplicaAddress;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.BlockName;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.Status;
+import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.http.TestServer;
+import tipfleet.serving.http.Upgrade;
+import tipfleet.serving.link.LinkUpgrade;
+import tipfleet.serving.rpc.JsonRpc;
 
-/** Answers every query with its own name, or misbehaves on demand. */
+/** A real port and links in front of a script. Each answer echoes its request, and names the epoch and this replica. */
 final class ScriptedReplica implements AutoCloseable {
-    /** All but the last two pass their health checks. */
+    /** Only the last says that it is not ready. */
     enum Mood {
         ANSWERING,
         REFUSING,
         HANGING_UP,
         BABBLING,
-        /** Keeps each query until {@link #answerKept}. */
+        /** Keeps each call until {@link #answerKept}. */
         WORKING,
-        /** As behind a lossy link: it keeps each query, and its health checks are slow, but it is never long silent. */
-        LOSSY,
-        UNREADY,
-        PAUSED
+        /** Does any of the above, and answers in any order. */
+        ERRATIC,
+        UNREADY
     }
+
+    record Kept(Recipient recipient, Runnable answer) {}
 
     final String name;
-    final AtomicInteger queries = new AtomicInteger();
-    final AtomicInteger healthChecks = new AtomicInteger();
-    final List<Channel> streams = new CopyOnWriteArrayList<>();
+    final AtomicInteger calls = new AtomicInteger();
+    final List<Kept> kept = new CopyOnWriteArrayList<>();
+    final QueryServer server;
     volatile Mood mood = Mood.ANSWERING;
 
-    /** Connections that have carried a request, and that the other side has not closed. */
-    final Set<Channel> connections = ConcurrentHashMap.newKeySet();
-
-    private final List<Channel> kept = new CopyOnWriteArrayList<>();
+    private final Set<Channel> links = ConcurrentHashMap.newKeySet();
     private final EventLoopGroup loop = Transport.eventLoops("scripted-replica", 1);
-    private final Channel listener;
+    private final Semaphore pause = new Semaphore(0);
+    private final Random random = new Random(1);
 
     ScriptedReplica(String name) {
+        this(name, TestServer.NETWORK);
+    }
+
+    ScriptedReplica(String name, Network network) {
         this.name = name;
-        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        listener = Transport.bind(
-                loop,
-                address,
-                channel -> channel.pipeline()
-                        .addLast(new HttpRequestDecoder(), new SimpleChannelInboundHandler<HttpRequest>() {
-                            @Override
-                            protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
-                                serve(channel, request.uri());
-                            }
+        var metrics = new QueryMetrics(new PrometheusRegistry());
+        var upgrade =
+                new LinkUpgrade(name, network, (_, epoch, block, call, to) -> serve(epoch, block, call, to), metrics);
+        Upgrade noting = new Upgrade() {
+            @Override
+            public String protocol() {
+                return upgrade.protocol();
+            }
 
-                            @Override
-                            public void exceptionCaught(ChannelHandlerContext context, Throwable reset) {
-                                context.close();
-                            }
-                        }));
+            @Override
+            public void take(Channel channel, HttpRequest request, Backend backend) {
+                links.add(channel);
+                channel.closeFuture().addListener(_ -> links.remove(channel));
+                upgrade.take(channel, request, backend);
+            }
+        };
+        Backend backend = new Backend() {
+            @Override
+            public void answer(Call call, Recipient recipient) {
+                throw new AssertionError("a gateway asks over its link");
+            }
+
+            @Override
+            public boolean ready() {
+                return mood != Mood.UNREADY;
+            }
+        };
+        server = new QueryServer(
+                new Endpoint("127.0.0.1", 0),
+                TestServer.PATIENT,
+                new JsonRpc(),
+                metrics,
+                _ -> backend,
+                List.of(noting),
+                loop);
     }
 
-    ReplicaAddress address() {
-        int port = ((InetSocketAddress) listener.localAddress()).getPort();
-        return ReplicaAddress.resolve(URI.create("http://127.0.0.1:" + port));
+    Endpoint endpoint() {
+        return new Endpoint("127.0.0.1", server.port());
     }
 
-    boolean isKeepingAQuery() {
-        return kept.stream().anyMatch(Channel::isOpen);
+    int links() {
+        return links.size();
+    }
+
+    boolean isKeepingACall() {
+        return kept.stream().anyMatch(call -> call.recipient().isWaiting());
     }
 
     void answerKept() {
-        List<Channel> due = List.copyOf(kept);
-        kept.clear();
-        due.forEach(channel -> respond(channel, 200));
+        List<Kept> due = List.copyOf(kept);
+        kept.removeAll(due);
+        loop.submit(() -> due.forEach(call -> call.answer().run())).syncUninterruptibly();
+    }
+
+    /** Stands still, as a stopped process does, until {@link #resume}. */
+    void pause() {
+        loop.execute(pause::acquireUninterruptibly);
+        TestServer.eventually().until(pause::hasQueuedThreads);
+    }
+
+    void resume() {
+        pause.release();
     }
 
     @Override
     public void close() {
+        resume();
         Transport.stop(loop);
     }
 
-    private void serve(Channel channel, String target) {
-        boolean healthCheck = target.equals("/health/ready");
-        (healthCheck ? healthChecks : queries).incrementAndGet();
-        if (connections.add(channel)) {
-            channel.closeFuture().addListener(_ -> connections.remove(channel));
-        }
-        Mood now = mood;
-        if (healthCheck && now == Mood.LOSSY) {
-            channel.eventLoop().schedule(() -> respond(channel, 200), 115, TimeUnit.MILLISECONDS);
-            return;
-        }
-        switch (healthCheck && now != Mood.UNREADY && now != Mood.PAUSED ? Mood.ANSWERING : now) {
-            case ANSWERING -> answer(channel, target);
-            case REFUSING, UNREADY -> respond(channel, target.equals("/rpc") ? 429 : 503);
-            case HANGING_UP -> channel.close();
-            case BABBLING -> write(channel, "SSH-2.0\r\n\r\n");
-            case WORKING, LOSSY -> kept.add(channel);
-            case PAUSED -> {}
+    private void serve(long epoch, Hash block, Call call, Recipient to) {
+        calls.incrementAndGet();
+        String echo = name + " " + epoch + " " + call.target()
+                + new String(call.body().array(), UTF_8);
+        String padded = call.route() instanceof Route.BlockTransactions ? echo + " ".repeat(300_000) : echo;
+        String body = call.route() instanceof Route.Stream ? "here,\nevent: tip\ndata: " + name + "\n\n" : padded;
+        Runnable answer = () ->
+                to.answered(new TipName(epoch, new BlockName(0, block)), new Answer(Status.OK, UTF_8.encode(body)));
+        switch (mood == Mood.ERRATIC ? drawMood() : mood) {
+            case ANSWERING -> answer.run();
+            case REFUSING, UNREADY -> to.refused(Refusals.OVERLOADED);
+            case HANGING_UP -> links.forEach(Channel::close);
+            case BABBLING -> links.forEach(link -> link.writeAndFlush(Unpooled.copiedBuffer("SSH-2.0\r\n", UTF_8)));
+            case WORKING -> kept.add(new Kept(to, answer));
+            case ERRATIC -> loop.schedule(answer, random.nextInt(20), TimeUnit.MILLISECONDS);
         }
     }
 
-    private void answer(Channel channel, String target) {
-        if (target.equals("/v1/stream")) {
-            streams.add(channel);
-            write(channel, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nevent: tip\ndata: " + name + "\n\n");
-        } else {
-            respond(channel, 200);
-        }
-    }
-
-    private void respond(Channel channel, int status) {
-        write(channel, "HTTP/1.1 " + status + " X\r\nContent-Length: " + name.length() + "\r\n\r\n" + name);
-    }
-
-    private static void write(Channel channel, String text) {
-        channel.writeAndFlush(Unpooled.copiedBuffer(text, UTF_8));
+    private Mood drawMood() {
+        int draw = random.nextInt(200);
+        return draw == 0 ? Mood.HANGING_UP : draw < 20 ? Mood.REFUSING : draw < 60 ? Mood.ERRATIC : Mood.ANSWERING;
     }
 }

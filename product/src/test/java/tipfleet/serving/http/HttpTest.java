@@ -8,6 +8,10 @@ import static tipfleet.serving.api.Sample.B9;
 import static tipfleet.serving.http.Wire.request;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,10 +28,47 @@ class HttpTest {
     private final TestServer replica = new TestServer();
 
     @Test
+    void everyResponseHasADateAndMayNotBeStored() throws IOException {
+        for (String target : List.of("/v1/tip", "/v1/blocks/99", "/v1/blocks/x", "/health/live")) {
+            Map<String, String> headers = replica.get(target).headers();
+
+            assertThat(headers).containsEntry("Cache-Control", "no-store");
+            assertThat(DateTimeFormatter.RFC_1123_DATE_TIME.parse(headers.get("Date"), Instant::from))
+                    .isBetween(Instant.now().minusSeconds(60), Instant.now());
+        }
+    }
+
+    @Test
+    void requestNeedsExactlyOneHost() throws IOException {
+        assertThat(replica.connect().send("GET /v1/tip HTTP/1.1\r\n\r\n").read().status())
+                .isEqualTo(400);
+        assertThat(replica.get("/v1/tip", "hOsT: other").status()).isEqualTo(400);
+        assertThat(replica.connect().send("GET /v1/tip HTTP/1.0\r\n\r\n").read().status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void controlCharactersInATargetOrAHeaderAreRejected() throws IOException {
+        for (char control = 0; control < ' '; control++) {
+            assertThat(replica.get("/v1/tip?x=a" + control + "b").status()).isEqualTo(400);
+        }
+        assertThat(replica.get("/v1/tip", "If-None-Match: a\rb: c").status()).isEqualTo(400);
+    }
+
+    @Test
+    void waitsAreCountedByRoute() throws IOException {
+        replica.get("/v1/blocks/8");
+
+        assertThat(replica.metrics())
+                .contains("tipfleet_query_duration_seconds_count{route=\"block\"} 1")
+                .contains("tipfleet_query_duration_seconds_count{route=\"tip\"} 0");
+    }
+
+    @Test
     void notModifiedHoldsOnlyWhileTheTipDoes() throws IOException {
         Wire wire = replica.connect();
         Response first = wire.get("/v1/blocks/8");
-        assertThat(first.headers()).containsEntry("Cache-Control", "no-cache");
+        assertThat(first.headers()).containsEntry("Cache-Control", "no-store");
         String condition = "if-none-match: \"other\", W/" + first.headers().get("ETag");
 
         Response unchanged = wire.get("/v1/blocks/8", condition);
@@ -84,8 +125,8 @@ class HttpTest {
     @ValueSource(
             strings = {
                 "GET /v1/tip HTTP/1.0\r\n\r\n",
-                "GET /v1/tip HTTP/1.1\r\nConnection: Close\r\n\r\n",
-                "GET http://replica.example:7100/v1/tip HTTP/1.1\r\nconnection: close\r\n\r\n"
+                "GET /v1/tip HTTP/1.1\r\nHost: a\r\nConnection: Close\r\n\r\n",
+                "GET http://replica.example:7100/v1/tip HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n"
             })
     void lastRequestIsAnsweredAndThenNothingElse(String last) throws IOException {
         assertThat(replica.connect().send(last + TIP).readAll())

@@ -47,8 +47,8 @@ class LimitsTest {
                             .status())
                     .isEqualTo(413);
             assertThat(only(replica, post("/rpc", " ".repeat(5 << 20))).at("/error/message"))
-                    .isEqualTo("the body is over the limit of 262144 bytes");
-            assertThat(only(replica, request("POST", "/rpc", "Transfer-Encoding: chunked") + chunk.repeat(100))
+                    .isEqualTo("the body is over the limit of 1048576 bytes");
+            assertThat(only(replica, request("POST", "/rpc", "Transfer-Encoding: chunked") + chunk.repeat(400))
                             .status())
                     .isEqualTo(413);
         }

@@ -11,6 +11,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -22,10 +23,10 @@ class RequestDecoderPropertiesTest {
 
     @Property(seed = SEED, tries = 5000)
     void requestsDoNotDependOnHowTheirBytesAreCutIntoPackets(@ForAll("conversations") String bytes, @ForAll long seed) {
-        List<Request> whole = decode(bytes, new Random(0), Integer.MAX_VALUE);
+        List<ParsedRequest> whole = decode(bytes, new Random(0), Integer.MAX_VALUE);
 
         assertThat(decode(bytes, new Random(seed), 40)).isEqualTo(whole);
-        assertThat(whole.subList(0, Math.max(0, whole.size() - 1))).noneMatch(Request::last);
+        assertThat(whole.subList(0, Math.max(0, whole.size() - 1))).noneMatch(ParsedRequest::last);
     }
 
     @Provide
@@ -40,8 +41,8 @@ class RequestDecoderPropertiesTest {
         return mangled(requests.list().ofMinSize(1).ofMaxSize(4).map(list -> String.join("", list)));
     }
 
-    private static List<Request> decode(String bytes, Random random, int maxPacketBytes) {
-        EmbeddedChannel channel = new EmbeddedChannel(new RequestDecoder(1024));
+    private static List<ParsedRequest> decode(String bytes, Random random, int maxPacketBytes) {
+        EmbeddedChannel channel = new EmbeddedChannel(new RequestDecoder(1024, Set.of()));
         List<ByteBuf> packets = new ArrayList<>();
         for (int at = 0; at < bytes.length(); ) {
             int length = Math.min(bytes.length() - at, 1 + random.nextInt(maxPacketBytes));
@@ -51,6 +52,6 @@ class RequestDecoderPropertiesTest {
         }
         channel.finish();
         assertThat(packets).allMatch(packet -> packet.refCnt() == 0);
-        return channel.inboundMessages().stream().map(Request.class::cast).toList();
+        return channel.inboundMessages().stream().map(ParsedRequest.class::cast).toList();
     }
 }

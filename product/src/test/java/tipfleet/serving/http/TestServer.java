@@ -15,12 +15,17 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.awaitility.core.ConditionFactory;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.serving.admission.DiskWatch;
 import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.answer.SnapshotSource;
 import tipfleet.serving.api.ListSnapshot;
 import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.replica.QueryPort;
 import tipfleet.serving.rpc.JsonRpc;
 
 /** A real query server on a free port, at tip A9 of the {@link Sample}. Closing it checks that no pin leaked. */
@@ -29,9 +34,13 @@ public final class TestServer implements AutoCloseable {
     public static final QueryLimits PATIENT =
             limits(QueryLimits.DEFAULT.connections(), 64 << 20, Duration.ofSeconds(60));
 
+    /** What every test server and gateway is in. */
+    public static final Network NETWORK = Network.loopback(Credentials.generate());
+
     public final ManualGate gate = new ManualGate();
     public final ListSnapshot snapshot = gate.moveTo(A7, A8, A9);
     public final QueryServer server;
+    public final SnapshotSource source;
 
     /** Makes every query seem to have read from the disk. */
     public volatile boolean fromDisk;
@@ -48,11 +57,8 @@ public final class TestServer implements AutoCloseable {
     }
 
     public TestServer(QueryLimits limits, RpcHandler rpc) {
-        server = new QueryServer(
-                new Endpoint("127.0.0.1", 0),
-                new Service(limits, rpc, registry),
-                new SnapshotSource(gate, disk),
-                loops);
+        source = new SnapshotSource(gate, rpc, disk, new QueryMetrics(registry), limits.queueDelay());
+        server = QueryPort.start("test", new Endpoint("127.0.0.1", 0), limits, NETWORK, source, loops);
     }
 
     public static QueryLimits limits(int connections, long bufferedBytes, Duration timeouts) {

@@ -7,28 +7,15 @@ import static tipfleet.serving.api.Sample.A8;
 import static tipfleet.serving.api.Sample.B9;
 
 import java.io.IOException;
-import java.net.URI;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tipfleet.serving.api.Sample;
-import tipfleet.serving.balance.ReplicaAddress;
-import tipfleet.serving.gateway.Gateway;
-import tipfleet.serving.gateway.GatewaySettings;
+import tipfleet.serving.gateway.TestGateway;
 
 /** A client must not be able to tell a gateway from the replica behind it. */
 class ThroughGatewayTest {
     private final TestServer replica = new TestServer();
-    private final Gateway gateway = new Gateway(
-            GatewaySettings.onLoopback(0),
-            List.of(ReplicaAddress.resolve(URI.create("http://127.0.0.1:" + replica.server.port()))));
-
-    @BeforeEach
-    void awaitReady() {
-        String check = Wire.request("GET", "/health/ready", "Connection: close");
-        TestServer.eventually().until(() -> bytesFrom(gateway.port(), check).startsWith("HTTP/1.1 200"));
-    }
+    private final TestGateway gateway = TestGateway.inFrontOf(replica);
 
     @AfterEach
     void stop() throws IOException {
@@ -73,6 +60,18 @@ class ThroughGatewayTest {
     }
 
     @Test
+    void requestThatAReplicaWouldRejectEjectsNone() throws IOException {
+        String head = "HEAD /v1/tip HTTP/1.1\r\nHost: a\r\nIf-None-Match: " + "x".repeat(8165) + "\r\n\r\n";
+
+        for (int i = 0; i < 20; i++) {
+            try (Wire wire = new Wire(gateway.port())) {
+                assertThat(wire.send(head).readHead().status()).isEqualTo(200);
+            }
+            assertThat(gateway.metric("replicas_ready")).isEqualTo(1);
+        }
+    }
+
+    @Test
     void streamResumesAndTellsOfAFork() throws IOException {
         replica.gate.moveTo(A7, A8, B9);
         try (Wire client = new Wire(gateway.port())) {
@@ -90,7 +89,8 @@ class ThroughGatewayTest {
 
     private static String bytesFrom(int port, String requests) throws IOException {
         try (Wire wire = new Wire(port)) {
-            return new String(wire.send(requests).socket.getInputStream().readAllBytes(), ISO_8859_1);
+            return new String(wire.send(requests).socket.getInputStream().readAllBytes(), ISO_8859_1)
+                    .replaceAll("Date: .*\r\n", "");
         }
     }
 }

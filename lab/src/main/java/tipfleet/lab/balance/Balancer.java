@@ -1,0 +1,179 @@
+package tipfleet.lab.balance;
+
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.toMap;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the rotation of replicas that pass their health checks, and chooses from it. Of two drawn, the one with less
+ * outstanding is used, so a paused replica collects few requests even before it is found out.
+ */
+public final class Balancer {
+    private static final long PROBE_EVERY_MICROS = 50_000;
+    private static final long SILENCE_MICROS = 1_000_000;
+
+    /** A new connection finds a healed network sooner than an old one, which has been backing off. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final int MAX_CONNECTIONS = 1024;
+    private static final long DESCRIPTORS =
+            ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+
+    private final Owner owner;
+    private final int balancers;
+    private final Exchanges exchanges;
+    private final Exchanges probes;
+    private final RandomGenerator random;
+    private final List<Target> rotation = new ArrayList<>();
+    private List<Target> targets = List.of();
+    private int maxOutstanding;
+
+    /**
+     * @param balancers how many share three quarters of the process's descriptors
+     * @param slowAfter when an exchange is told that it is slow, and a health check fails
+     * @param timeout when an exchange is given up
+     */
+    public Balancer(Owner owner, int balancers, Duration slowAfter, Duration timeout, RandomGenerator random) {
+        this.owner = owner;
+        this.balancers = balancers;
+        this.random = random;
+        exchanges = new Exchanges(slowAfter, timeout);
+        probes = new Exchanges(slowAfter, PROBE_TIMEOUT);
+    }
+
+    /** New replicas join once they pass a health check. Those that are left out finish what they have begun. */
+    public void setReplicas(List<ReplicaAddress> replicas) {
+        Map<ReplicaAddress, Target> old = targets.stream().collect(toMap(Target::address, identity()));
+        targets = replicas.stream()
+                .distinct()
+                .map(address -> old.containsKey(address) ? old.remove(address) : new Target(address, owner))
+                .toList();
+        for (Target removed : old.values()) {
+            eject(removed);
+            removed.retire();
+        }
+        // One more connection may be carrying a health check.
+        maxOutstanding = Math.clamp(DESCRIPTORS / 4 * 3 / balancers / targets.size() - 1, 1, MAX_CONNECTIONS);
+    }
+
+    public List<Target> targets() {
+        return targets;
+    }
+
+    /** The size of the rotation. */
+    public int serving() {
+        return rotation.size();
+    }
+
+    public boolean hasRoom(Target target) {
+        return target.outstanding() < maxOutstanding;
+    }
+
+    /** Null when no replica in the rotation has room. */
+    public @Nullable Target choose() {
+        return choose(_ -> true);
+    }
+
+    /** Null when no suitable replica in the rotation has room. */
+    public @Nullable Target choose(Predicate<Target> suitable) {
+        int size = rotation.size();
+        if (size == 0) {
+            return null;
+        }
+        int drawn = random.nextInt(size);
+        Target first = nextFrom(drawn, suitable);
+        Target second = first == null || size == 1 ? null : nextFrom(drawn + random.nextInt(1, size), suitable);
+        return first != null && second != null && second.outstanding() < first.outstanding() ? second : first;
+    }
+
+    public void send(Exchange exchange) {
+        exchanges.send(exchange);
+    }
+
+    /** Takes the replica out of the rotation until it passes a health check. */
+    public void eject(Target target) {
+        if (target.inRotation) {
+            target.inRotation = false;
+            rotation.remove(target);
+        }
+    }
+
+    /** Marks the replica until it is {@link #trust}ed or passes a health check, which the next sweep begins. */
+    public void doubt(Target target) {
+        target.doubted = true;
+    }
+
+    public void trust(Target target) {
+        target.doubted = false;
+    }
+
+    /**
+     * Times the exchanges, and checks the health of replicas that are doubted, are out of the rotation, or that traffic
+     * has told nothing about lately. Call it every few milliseconds.
+     */
+    public void sweep(long nowMicros) {
+        exchanges.sweep(nowMicros);
+        probes.sweep(nowMicros);
+        for (Target target : targets) {
+            boolean unknown = !target.inRotation || nowMicros - target.heardMicros > SILENCE_MICROS;
+            boolean due = unknown ? nowMicros - target.probedMicros >= PROBE_EVERY_MICROS : target.doubted;
+            if (due && !target.probing) {
+                target.probing = true;
+                target.probedMicros = nowMicros;
+                probes.send(new Probe(target, nowMicros));
+            }
+        }
+    }
+
+    private @Nullable Target nextFrom(int position, Predicate<Target> suitable) {
+        for (int i = 0; i < rotation.size(); i++) {
+            Target target = rotation.get((position + i) % rotation.size());
+            if (hasRoom(target) && suitable.test(target)) {
+                return target;
+            }
+        }
+        return null;
+    }
+
+    private final class Probe extends Exchange {
+        Probe(Target target, long nowMicros) {
+            super(target, "/health/ready", nowMicros);
+        }
+
+        @Override
+        protected void responded(Response response, long nowMicros) {
+            target.probeEnded(nowMicros);
+            trust(target);
+            if (response.status() != 200) {
+                eject(target);
+            } else if (!target.inRotation && !target.isRetired()) {
+                target.inRotation = true;
+                rotation.add(target);
+            }
+        }
+
+        @Override
+        protected void unanswered(Failure reason, long nowMicros) {
+            target.probeEnded(nowMicros);
+            eject(target);
+        }
+
+        /** A replica that has sent anything meanwhile is busy, and taking it out would only overload the others. */
+        @Override
+        protected void slow(long nowMicros) {
+            target.probeOverdue = true;
+            if (target.heardMicros < sentMicros) {
+                eject(target);
+            }
+        }
+    }
+}

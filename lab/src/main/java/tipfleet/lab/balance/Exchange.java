@@ -1,0 +1,63 @@
+package tipfleet.lab.balance;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+
+/** One request at one replica. It ends exactly once, with a response or without, and may be found slow before that. */
+public abstract class Exchange {
+    /** Why no whole response arrived. */
+    public enum Failure {
+        TIMED_OUT,
+        CONNECTION_FAILED
+    }
+
+    public final Target target;
+    public final String path;
+    public final long sentMicros;
+    private boolean ended;
+    boolean begun;
+
+    protected Exchange(Target target, String path, long sentMicros) {
+        this.target = target;
+        this.path = path;
+        this.sentMicros = sentMicros;
+    }
+
+    public final boolean hasEnded() {
+        return ended;
+    }
+
+    /** Whether any of the response has arrived. */
+    public final boolean hasBegun() {
+        return begun;
+    }
+
+    final void end(Response response, long nowMicros) {
+        ended = true;
+        responded(response, nowMicros);
+    }
+
+    final void end(Failure reason, long nowMicros) {
+        ended = true;
+        unanswered(reason, nowMicros);
+    }
+
+    /** Writes the whole request: a bare GET, unless this is overridden. */
+    protected void writeRequest(ByteBuf out) {
+        target.writeRequestStart(out, "GET", path);
+        out.writeCharSequence("\r\n", ISO_8859_1);
+    }
+
+    /** Whether the response ends with its head, whatever length that states. */
+    protected boolean isHead() {
+        return false;
+    }
+
+    /** The response is valid only during the call. */
+    protected abstract void responded(Response response, long nowMicros);
+
+    protected abstract void unanswered(Failure reason, long nowMicros);
+
+    protected void slow(long nowMicros) {}
+}

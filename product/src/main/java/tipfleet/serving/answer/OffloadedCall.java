@@ -1,0 +1,160 @@
+package tipfleet.serving.answer;
+
+import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.admission.Workers;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.Queries;
+import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.api.Status;
+import tipfleet.storage.history.NotCoveredException;
+import tipfleet.storage.history.SlowReads;
+
+/**
+ * A call that runs off its event loop, with a pin of its snapshot. It starts again on other workers if it turns out to
+ * need another machine, or to be costly. The loop keeps its deadlines, so it is refused in time whatever its thread does.
+ */
+final class OffloadedCall extends ReadMeter {
+    /** A call that waited this long for a thread is refused: it pins a snapshot, and viem gives up at 1.1 s. */
+    private static final long MAX_QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long CHEAP_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1700);
+    private static final long COSTLY_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A cheap call that runs so far past its deadline is not waiting for the processor or the network. */
+    private static final long HUNG_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A byte of JSON-RPC asks for about as much work as reading this many. */
+    private static final int RPC_BODY_WEIGHT = 4;
+
+    /** Hears, on the loop, that no thread has the call any more. */
+    interface Owner {
+        void ended(OffloadedCall call, @Nullable Answer answer);
+    }
+
+    /** One stay with one set of workers. */
+    private record Turn(Workers workers, long queuedNanos, long deadlineNanos, boolean running) {}
+
+    private final SnapshotSource source;
+    private final EventLoop loop;
+    private final Call call;
+    private final Admitted admitted;
+    private final Recipient recipient;
+    private final Owner owner;
+
+    private volatile @Nullable Turn turn;
+    private volatile boolean decided;
+    private final AtomicLong readBytes = new AtomicLong();
+    private boolean hung;
+
+    OffloadedCall(
+            SnapshotSource source, EventLoop loop, Call call, Admitted admitted, Recipient recipient, Owner owner) {
+        this.source = source;
+        this.loop = loop;
+        this.call = call;
+        this.admitted = admitted;
+        this.recipient = recipient;
+        this.owner = owner;
+    }
+
+    void runOn(Workers workers) {
+        long nowNanos = System.nanoTime();
+        long deadlineNanos = nowNanos + (isCostly(workers) ? COSTLY_DEADLINE_NANOS : CHEAP_DEADLINE_NANOS);
+        turn = new Turn(workers, nowNanos, deadlineNanos, false);
+        if (!workers.offer(call.body().length(), () -> run(new Turn(workers, nowNanos, deadlineNanos, true)))) {
+            refuse(Refusals.OVERLOADED);
+        }
+    }
+
+    /** Call it on the loop, every tenth of a second or so. */
+    void checkDeadlines(long nowNanos) {
+        Turn now = Objects.requireNonNull(turn);
+        long lateNanos = nowNanos - (now.running() ? now.deadlineNanos() : now.queuedNanos() + MAX_QUEUED_NANOS);
+        if (lateNanos > 0 && !decided) {
+            decided = true;
+            recipient.refused(now.running() ? Refusals.TOO_SLOW : Refusals.OVERLOADED);
+        }
+        if (lateNanos > HUNG_NANOS && now.running() && !isCostly(now.workers()) && !hung) {
+            hung = true;
+            source.hungReads.incrementAndGet();
+        }
+    }
+
+    @Override
+    protected void charged(long bytes) {
+        if (decided || !recipient.isWaiting()) {
+            throw new CancellationException();
+        }
+        if (readBytes.addAndGet(bytes) > CostlyCallException.CHEAP_BYTES
+                && !isCostly(Objects.requireNonNull(turn).workers())) {
+            throw new CostlyCallException();
+        }
+    }
+
+    private void run(Turn running) {
+        turn = running;
+        readBytes.set(0);
+        boolean mayWait = running.workers().equals(source.waiters) || isCostly(running.workers());
+        try {
+            charged((long) RPC_BODY_WEIGHT * call.body().length());
+            Outcome outcome = mayWait
+                    ? SlowReads.allow(running.deadlineNanos(), () -> measure(this::read))
+                    : source.disk.watch(() -> measure(this::read));
+            end(outcome.answer(), () -> recipient.answered(outcome.tip(), outcome.answer()));
+        } catch (NotCoveredException _) {
+            runOn(source.waiters);
+        } catch (CostlyCallException _) {
+            runOn(source.costly);
+        } catch (CancellationException _) {
+            refuse(Refusals.TOO_SLOW);
+        } catch (RuntimeException e) {
+            refuse(source.failed(e));
+        }
+    }
+
+    private record Outcome(@Nullable TipName tip, Answer answer) {}
+
+    private Outcome read() {
+        TipName tip = TipName.of(admitted.tip());
+        if (call.isRpc()) {
+            RpcHandler.Reply reply = source.rpc.answer(call.body().array(), admitted);
+            return new Outcome(
+                    reply.namesBlock() ? tip : null,
+                    new Answer(Status.of(reply.status()), ByteBuffer.wrap(reply.body())));
+        }
+        Bodies bodies = new Bodies();
+        return new Outcome(tip, SnapshotAnswers.read(call, admitted, new Queries(bodies), bodies));
+    }
+
+    private boolean isCostly(Workers workers) {
+        return workers.equals(source.costly);
+    }
+
+    private void refuse(Refused refused) {
+        end(null, () -> recipient.refused(refused));
+    }
+
+    private void end(@Nullable Answer answer, Runnable tell) {
+        admitted.close();
+        Loops.offer(loop, () -> {
+            owner.ended(this, answer);
+            if (hung) {
+                source.hungReads.decrementAndGet();
+            }
+            if (!decided) {
+                decided = true;
+                tell.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,152 @@
+package tipfleet.serving.answer;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.runtime.os.Metrics;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.Status;
+
+/** The query port's metrics. Every label comes from a fixed set, never from a client. Any thread may call it. */
+public final class QueryMetrics {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryMetrics.class);
+
+    /** A client that finds a bug must not be able to fill the disk with its trace. */
+    private static final int MAX_LOGGED_FAILURES = 100;
+
+    private static final int STATUSES = Status.values().length;
+
+    private final PrometheusRegistry registry;
+    private final Counter responses;
+    private final Counter refusals;
+    private final Counter dropped;
+    private final Histogram gateWait;
+
+    /** By route and status, so that counting a response looks up no labels. */
+    private final AtomicReferenceArray<CounterDataPoint> responsePoints =
+            new AtomicReferenceArray<>(RouteLabel.values().length * STATUSES);
+
+    private final Map<RouteLabel, DistributionDataPoint> durations = new EnumMap<>(RouteLabel.class);
+    private final AtomicInteger failures = new AtomicInteger();
+
+    /** The port's open connections. */
+    public final AtomicInteger connections = new AtomicInteger();
+
+    public QueryMetrics(PrometheusRegistry registry) {
+        this.registry = registry;
+        responses = counter("tipfleet_query_responses_total", "Responses sent", "route", "status");
+        refusals = counter("tipfleet_query_refusals_total", "Retryable refusals", "reason");
+        dropped = counter("tipfleet_query_dropped_connections_total", "Connections closed for a limit", "reason");
+        gateWait = Histogram.builder()
+                .name("tipfleet_query_gate_wait_seconds")
+                .help("How long requests waited for the tip to be confirmed")
+                .classicOnly()
+                .classicUpperBounds(0.001, 0.002, 0.005, 0.02, 0.1, 1)
+                .withoutExemplars()
+                .register(registry);
+        Metrics.gauge(registry, "tipfleet_query_connections", "Open connections", connections::get);
+        Histogram duration = Histogram.builder()
+                .name("tipfleet_query_duration_seconds")
+                .help("From a request's arrival until its response was ready to send")
+                .labelNames("route")
+                .classicOnly()
+                .classicUpperBounds(0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5)
+                .withoutExemplars()
+                .register(registry);
+        for (RouteLabel label : RouteLabel.values()) {
+            durations.put(label, duration.labelValues(label.name().toLowerCase(Locale.ROOT)));
+        }
+    }
+
+    public void responded(Route route, Status status, long arrivedNanos) {
+        RouteLabel label = RouteLabel.of(route);
+        @SuppressWarnings("EnumOrdinal") // A table that lives and dies with this process.
+        int slot = label.ordinal() * STATUSES + status.ordinal();
+        CounterDataPoint point = responsePoints.get(slot);
+        if (point == null) {
+            point = responses.labelValues(label.name().toLowerCase(Locale.ROOT), Integer.toString(status.code));
+            responsePoints.set(slot, point);
+        }
+        point.inc();
+        Objects.requireNonNull(durations.get(label)).observe((System.nanoTime() - arrivedNanos) / 1e9);
+    }
+
+    public void refused(Refused refused) {
+        refusals.labelValues(refused.code()).inc();
+    }
+
+    /** Reports a bug, and gives the refusal to send: another replica may well have the answer. */
+    public Refused failed(Throwable cause) {
+        if (failures.get() < MAX_LOGGED_FAILURES) {
+            LOG.error(
+                    "Request failed ({} of at most {} logged)", failures.incrementAndGet(), MAX_LOGGED_FAILURES, cause);
+        }
+        return Refusals.FAILED;
+    }
+
+    void waitedForGate(int requests, long nanos) {
+        for (int i = 0; i < requests; i++) {
+            gateWait.observe(nanos / 1e9);
+        }
+    }
+
+    public void dropped(String reason) {
+        dropped.labelValues(reason).inc();
+    }
+
+    /** Everything in the replica's registry, as Prometheus text. */
+    public byte[] scrape() {
+        return Metrics.text(registry);
+    }
+
+    private Counter counter(String name, String help, String... labels) {
+        return Counter.builder()
+                .name(name)
+                .help(help)
+                .labelNames(labels)
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    private enum RouteLabel {
+        TIP,
+        BLOCK,
+        BLOCK_TRANSACTIONS,
+        TRANSACTION,
+        BALANCE,
+        BALANCES,
+        HISTORY,
+        RPC,
+        STREAM,
+        HEALTH,
+        OTHER;
+
+        static RouteLabel of(Route route) {
+            return switch (route) {
+                case Route.TipHeader _ -> TIP;
+                case Route.Header _ -> BLOCK;
+                case Route.BlockTransactions _ -> BLOCK_TRANSACTIONS;
+                case Route.TransactionByHash _ -> TRANSACTION;
+                case Route.Balance _ -> BALANCE;
+                case Route.Balances _ -> BALANCES;
+                case Route.History _ -> HISTORY;
+                case Route.Rpc _ -> RPC;
+                case Route.Stream _ -> STREAM;
+                case Route.Live _, Route.Ready _ -> HEALTH;
+                default -> OTHER;
+            };
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package tipfleet.serving.answer;
+
+import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.Answer;
+
+/** One call's own place for its outcome. It gets at most one, on its event loop, and perhaps at once. */
+public interface Recipient {
+    /** A longer body is never reused by its maker, and is sent on in pieces of this size. */
+    int PIECE_BYTES = 64 << 10;
+
+    /** Turning false cancels the call, and an outcome that still comes is ignored. Any thread may ask. */
+    boolean isWaiting();
+
+    /**
+     * Gives the answer.
+     *
+     * @param tip null if the answer names no block, as for malformed JSON-RPC
+     * @param answer its body is valid only during this call, unless it is longer than {@link #PIECE_BYTES}
+     */
+    void answered(@Nullable TipName tip, Answer answer);
+
+    void refused(Refused refused);
+}

@@ -1,0 +1,142 @@
+package tipfleet.serving.answer;
+
+import io.netty.channel.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.admission.Workers;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.AnswerCache;
+import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.Queries;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.Subscription;
+import tipfleet.storage.history.NotCoveredException;
+
+/**
+ * Answers one event loop's admitted calls from their snapshot. Nothing tells what a query will cost, so each is tried on
+ * the loop. One that would have to wait, or that reads too much, is given up there and run again as an {@link
+ * OffloadedCall}.
+ */
+final class SnapshotAnswers {
+    private static final long SWEEP_MILLIS = 100;
+
+    private final SnapshotSource source;
+    private final EventLoop loop;
+    private final Bodies bodies = new Bodies();
+    private final Queries queries = new Queries(bodies);
+    private final AnswerCache cache = new AnswerCache();
+    private final LoopMeter meter = new LoopMeter();
+    private final Set<OffloadedCall> offloaded = new LinkedHashSet<>();
+    private boolean sweepScheduled;
+
+    SnapshotAnswers(SnapshotSource source, EventLoop loop) {
+        this.source = source;
+        this.loop = loop;
+    }
+
+    /** The gate must have decided after the call had arrived. The caller keeps its pin. */
+    void answer(Call call, Admitted admitted, Recipient recipient) {
+        Answer answer = isWorthCaching(call.route()) ? cache.get(admitted.tip(), (Route.Query) call.route()) : null;
+        if (answer != null) {
+            deliver(recipient, admitted, answer);
+        } else if (call.isRpc()) {
+            offload(source.callers, call, admitted, recipient);
+        } else if (source.disk.isCold() && !(call.route() instanceof Route.TipHeader)) {
+            offload(source.readers, call, admitted, recipient);
+        } else {
+            tryOnLoop(call, admitted, recipient);
+        }
+    }
+
+    /** Frees the cache. Nothing may be answered afterwards. */
+    void release() {
+        cache.release();
+    }
+
+    /** Any call but JSON-RPC. The body belongs to {@code bodies}. */
+    static Answer read(Call call, Admitted admitted, Queries queries, Bodies bodies) {
+        return call.route() instanceof Route.Query query
+                ? queries.answer(query, admitted)
+                : Subscription.advance(call.position(), admitted, bodies);
+    }
+
+    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient) {
+        Answer answer;
+        try {
+            meter.readBytes = 0;
+            answer = source.disk.watch(() -> meter.measure(() -> read(call, admitted, queries, bodies)));
+        } catch (NotCoveredException _) {
+            offload(source.waiters, call, admitted, recipient);
+            return;
+        } catch (CostlyCallException _) {
+            offload(source.costly, call, admitted, recipient);
+            return;
+        } catch (RuntimeException e) {
+            recipient.refused(source.failed(e));
+            return;
+        }
+        remember(call, admitted, answer);
+        deliver(recipient, admitted, answer);
+    }
+
+    private static void deliver(Recipient recipient, Admitted admitted, Answer borrowed) {
+        boolean large = borrowed.body().remaining() > Recipient.PIECE_BYTES;
+        recipient.answered(TipName.of(admitted.tip()), large ? borrowed.copy() : borrowed);
+    }
+
+    private void remember(Call call, Admitted admitted, Answer answer) {
+        if (isWorthCaching(call.route())) {
+            cache.offer(admitted.tip(), (Route.Query) call.route(), answer);
+        }
+    }
+
+    /** Only history pages cost enough more to make than to copy. */
+    private static boolean isWorthCaching(Route route) {
+        return route instanceof Route.History;
+    }
+
+    private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient) {
+        if (!admitted.snapshot().tryRetain()) {
+            throw new IllegalStateException("the gate admitted " + admitted.tip() + " without a pin");
+        }
+        OffloadedCall job = new OffloadedCall(source, loop, call, admitted, recipient, (ended, answer) -> {
+            offloaded.remove(ended);
+            if (answer != null) {
+                remember(call, admitted, answer);
+            }
+        });
+        offloaded.add(job);
+        job.runOn(workers);
+        scheduleSweep();
+    }
+
+    private void scheduleSweep() {
+        if (!sweepScheduled && !offloaded.isEmpty()) {
+            sweepScheduled = true;
+            loop.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sweep() {
+        long nowNanos = System.nanoTime();
+        List.copyOf(offloaded).forEach(job -> job.checkDeadlines(nowNanos));
+        sweepScheduled = false;
+        scheduleSweep();
+    }
+
+    private static final class LoopMeter extends ReadMeter {
+        long readBytes;
+
+        @Override
+        protected void charged(long bytes) {
+            readBytes += bytes;
+            if (readBytes > CostlyCallException.CHEAP_BYTES) {
+                throw new CostlyCallException();
+            }
+        }
+    }
+}

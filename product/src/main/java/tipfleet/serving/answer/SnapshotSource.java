@@ -1,0 +1,75 @@
+package tipfleet.serving.answer;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.serving.admission.DiskWatch;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.admission.Workers;
+import tipfleet.serving.api.RpcHandler;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.store.DamagedDataException;
+
+/** What all of a replica's event loops share in order to answer from its snapshots. Any thread may use it. */
+public final class SnapshotSource {
+    /** Together the readers then weigh about as much as one event loop, and do not crowd out the imports. */
+    private static final int READER_NICE = 7;
+
+    /** Far below the imports, so that no client can make a replica late with a block. */
+    private static final int COSTLY_NICE = 15;
+
+    final TipGate gate;
+    public final RpcHandler rpc;
+    final DiskWatch disk;
+    public final QueryMetrics metrics;
+
+    /** For JSON-RPC calls, until they turn out to be costly. */
+    final Workers callers = Workers.threads(4, new DefaultThreadFactory("rpc", true));
+
+    /** For queries while the data is cold. */
+    final Workers readers = Workers.threads(4, LowPriority.threads("reader", READER_NICE));
+
+    /** For whatever needs an owner or the archive. */
+    final Workers waiters = Workers.virtualThreads();
+
+    /** Each may hold the largest answer. */
+    final Workers costly = Workers.threads(2, LowPriority.threads("costly", COSTLY_NICE));
+
+    final AtomicInteger hungReads = new AtomicInteger();
+
+    private final Duration queueDelay;
+    private final Map<EventLoop, SnapshotBackend> backends = new ConcurrentHashMap<>();
+
+    /** @param queueDelay how long requests may keep queueing for the processor before the excess is refused */
+    public SnapshotSource(TipGate gate, RpcHandler rpc, DiskWatch disk, QueryMetrics metrics, Duration queueDelay) {
+        this.gate = gate;
+        this.rpc = rpc;
+        this.disk = disk;
+        this.metrics = metrics;
+        this.queueDelay = queueDelay;
+    }
+
+    public SnapshotBackend backendOf(EventLoop loop) {
+        return backends.computeIfAbsent(loop, _ -> new SnapshotBackend(this, loop, queueDelay));
+    }
+
+    /** Whether a read from this replica's disk has been stuck for seconds, and still is. */
+    public boolean isHung() {
+        return hungReads.get() > 0;
+    }
+
+    /** Reports a read that failed, and gives the refusal to send: another replica may well have the answer. */
+    Refused failed(RuntimeException cause) {
+        if (cause instanceof DamagedDataException damage) {
+            gate.damaged(damage);
+            return Refusals.DAMAGED;
+        }
+        return cause instanceof HistoryUnavailableException ? Refusals.NO_HISTORY : metrics.failed(cause);
+    }
+}

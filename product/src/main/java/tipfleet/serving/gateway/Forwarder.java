@@ -1,0 +1,100 @@
+package tipfleet.serving.gateway;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Recipient;
+
+/** A gateway's backend on one event loop: the calls that are out, and the timers that move them on. */
+public final class Forwarder implements Backend {
+    static final long SWEEP_MILLIS = 10;
+
+    final EventLoop loop;
+    final ReplicaPool replicas;
+    final Hedging hedging = new Hedging();
+    final GatewayMetrics metrics;
+    private final ProofQueue proofs;
+
+    /** Attempts that are not late yet, oldest first. They share one timer, as all have the same time. */
+    private final Deque<HedgedCall.Attempt> young = new ArrayDeque<>();
+
+    /** Calls that are late, or have no replica to ask. Each sweep looks at them. */
+    private final Set<HedgedCall> troubled = new LinkedHashSet<>();
+
+    private final Runnable findLateAttempts = Lifecycle.orCrash(this::findLateAttempts);
+    private boolean timerSet;
+    private volatile long hedgeDelayNanos;
+
+    Forwarder(EventLoop loop, TipProofs polls, ReplicaPool replicas, GatewayMetrics metrics) {
+        this.loop = loop;
+        this.replicas = replicas;
+        this.metrics = metrics;
+        proofs = new ProofQueue(polls, loop);
+        loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::sweep), 0, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public boolean ready() {
+        return replicas.serving() > 0 && proofs.lastTip() != null;
+    }
+
+    @Override
+    public void answer(Call call, Recipient recipient) {
+        hedging.earn();
+        HedgedCall hedged = new HedgedCall(call, recipient, this);
+        proofs.await(hedged);
+        hedged.begin(proofs.lastTip());
+    }
+
+    /** For whatever else must know the tip, such as a call that is pinned to it and sent to another server. */
+    public ProofQueue proofs() {
+        return proofs;
+    }
+
+    /** As of the last sweep. Any thread may ask. */
+    long hedgeDelayNanos() {
+        return hedgeDelayNanos;
+    }
+
+    void sent(HedgedCall.Attempt attempt) {
+        young.add(attempt);
+        setTimer(attempt.sentNanos);
+    }
+
+    void watch(HedgedCall call) {
+        troubled.add(call);
+    }
+
+    private void findLateAttempts() {
+        long nowNanos = System.nanoTime();
+        while (!young.isEmpty() && (young.element().isOver() || young.element().isLate(nowNanos))) {
+            young.remove().turnedLate(nowNanos);
+        }
+        timerSet = false;
+        setTimer(nowNanos);
+    }
+
+    private void setTimer(long nowNanos) {
+        if (!timerSet && !young.isEmpty()) {
+            timerSet = true;
+            loop.schedule(findLateAttempts, young.element().lateAtNanos() - nowNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void sweep() {
+        long nowNanos = System.nanoTime();
+        hedging.earn();
+        hedgeDelayNanos = hedging.delayNanos();
+        if (!troubled.isEmpty()) {
+            List.copyOf(troubled).forEach(call -> call.sweep(nowNanos));
+            troubled.removeIf(HedgedCall::hasEnded);
+        }
+    }
+}

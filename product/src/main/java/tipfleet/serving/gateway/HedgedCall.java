@@ -1,0 +1,338 @@
+package tipfleet.serving.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.link.ReplicaLink;
+
+/**
+ * One client's call, which several replicas may be working on at once. Its event loop owns it.
+ *
+ * <p>The call and the poll that proves its tip travel side by side. The call names the block that the last poll found,
+ * and its answer is kept until a poll that was sent after the call arrived has found the same block (P2). For example:
+ *
+ * <pre>
+ * the last poll found 8 | call arrives, names 8 | replica answers from 8 | poll finds 9 | call names 9 | answer passes
+ * </pre>
+ *
+ * Passing on the first answer would have been wrong, since another client may have seen 9 before this call arrived. The
+ * second needs no new poll, even if the tip is 10 by then: 9 was the tip at a moment while the client was waiting.
+ */
+final class HedgedCall implements ProofQueue.Waiter {
+    /** A request that breaks replicas must not go round the whole fleet. */
+    static final int MAX_ATTEMPTS = 5;
+
+    /** Leaves attempts for the retries that refusals call for. */
+    static final int MAX_HEDGES = 2;
+
+    /** How long a call waits for a replica that is worth asking. viem gives up at 1.1 s. */
+    static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** For a replica that is alive. It refuses by itself within 11 s, and a large answer then has to travel. */
+    private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    /** Time for a sweep and its ping, whose answer shows that a replica is working and has not stalled. */
+    private static final long PING_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * Forwarder.SWEEP_MILLIS);
+
+    private final Call call;
+    private final Recipient recipient;
+    private final Forwarder forwarder;
+    private final long arrivedNanos = System.nanoTime();
+
+    /** Those that name the present {@link #tip}, oldest first. */
+    private final List<Attempt> attempts = new ArrayList<>(2);
+
+    private @Nullable TipId tip;
+    private boolean proved;
+    private @Nullable Answer answer;
+    private boolean namesTip;
+    private @Nullable Refused lastRefusal;
+    private boolean ended;
+
+    HedgedCall(Call call, Recipient recipient, Forwarder forwarder) {
+        this.call = call;
+        this.recipient = recipient;
+        this.forwarder = forwarder;
+    }
+
+    /** With no likely tip, nothing is asked until the poll has found one. */
+    void begin(@Nullable TipId likelyTip) {
+        tip = likelyTip;
+        advance(arrivedNanos, false);
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    @Override
+    public void proved(TipId found) {
+        proved = true;
+        if (!found.equals(tip)) {
+            rename(found);
+        }
+        if (answer != null) {
+            deliver(answer);
+        } else if (!isRunning()) {
+            advance(System.nanoTime(), false);
+        }
+    }
+
+    @Override
+    public void unproved(Refused why) {
+        refuse(why);
+    }
+
+    void sweep(long nowNanos) {
+        for (Attempt attempt : attempts) {
+            if (!attempt.over) {
+                attempt.link.probe(nowNanos);
+            }
+        }
+        advance(nowNanos, true);
+    }
+
+    /** Does whatever is due by now. A replica that has refused is asked again only if {@code mayRepeat}. */
+    private void advance(long nowNanos, boolean mayRepeat) {
+        if (ended || answer != null || tip == null) {
+            return;
+        }
+        if (!recipient.isWaiting()) {
+            end();
+        } else if (nowNanos - arrivedNanos > DEADLINE_NANOS) {
+            refuse(Refusals.NO_REPLICA);
+        } else if (!hasHope(nowNanos)) {
+            retry(nowNanos, mayRepeat);
+        } else if (attempts.getLast().isLate(nowNanos)) {
+            hedge(nowNanos);
+        }
+    }
+
+    /** With no attempt that is likely to answer: asks the best replica there is, waits for one, or refuses. */
+    private void retry(long nowNanos, boolean mayRepeat) {
+        if (lastRefusal != null && lastRefusal.code().equals(TipGate.UNKNOWN_TIP)) {
+            if (!proved) {
+                return;
+            }
+            // A later poll proves its tip to this call as well.
+            TipId newest = forwarder.proofs().lastTip();
+            if (newest != null && !newest.equals(tip)) {
+                rename(newest);
+            }
+        }
+        if (attempts.size() >= MAX_ATTEMPTS || (mayRepeat && isOutOfPatience(nowNanos))) {
+            refuse(noReplica());
+            return;
+        }
+        ReplicaLink link = freshLink(nowNanos);
+        if (link == null) {
+            link = forwarder.replicas.choose(
+                    nowNanos, ReplicaLink.DEAD_SILENCE_NANOS, other -> mayRepeat ? !isAt(other) : !hasAsked(other));
+        }
+        if (link == null) {
+            forwarder.watch(this);
+            return;
+        }
+        if (!attempts.isEmpty()) {
+            forwarder.metrics.retries.inc();
+        }
+        ask(link, nowNanos);
+    }
+
+    /** A JSON-RPC call can be slow because it is a great deal of work, which other replicas must not all repeat. */
+    private void hedge(long nowNanos) {
+        long stalledNanos = forwarder.hedging.delayNanos() + PING_NANOS;
+        for (Attempt attempt : attempts) {
+            if (!attempt.over
+                    && (attempt.begun || call.isRpc())
+                    && attempt.link.silenceNanos(nowNanos) < stalledNanos) {
+                return;
+            }
+        }
+        ReplicaLink link = attempts.size() > MAX_HEDGES || isOutOfPatience(nowNanos) ? null : freshLink(nowNanos);
+        if (link != null && forwarder.hedging.tryHedge()) {
+            forwarder.metrics.hedges.inc();
+            ask(link, nowNanos);
+        }
+    }
+
+    /** A replica that has not had this call, and that is not keeping others waiting. */
+    private @Nullable ReplicaLink freshLink(long nowNanos) {
+        return forwarder.replicas.choose(nowNanos, forwarder.hedging.delayNanos(), link -> !hasAsked(link));
+    }
+
+    private void ask(ReplicaLink link, long nowNanos) {
+        Attempt attempt = new Attempt(link, nowNanos);
+        attempts.add(attempt);
+        attempt.id = link.send(Objects.requireNonNull(tip), call, attempt);
+        if (attempt.id == ReplicaLink.NOT_SENT) {
+            attempt.over = true;
+            forwarder.watch(this);
+        } else {
+            forwarder.sent(attempt);
+        }
+    }
+
+    private boolean isOutOfPatience(long nowNanos) {
+        return Math.max(nowNanos - arrivedNanos, nowNanos - forwarder.replicas.lastServingNanos()) >= PATIENCE_NANOS;
+    }
+
+    private boolean hasHope(long nowNanos) {
+        for (Attempt attempt : attempts) {
+            if (!attempt.over && attempt.link.silenceNanos(nowNanos) < ReplicaLink.DEAD_SILENCE_NANOS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isRunning() {
+        return attempts.stream().anyMatch(attempt -> !attempt.over);
+    }
+
+    private boolean hasAsked(ReplicaLink link) {
+        for (Attempt attempt : attempts) {
+            if (attempt.link.equals(link)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isAt(ReplicaLink link) {
+        return attempts.stream().anyMatch(attempt -> !attempt.over && attempt.link.equals(link));
+    }
+
+    private void rename(TipId newTip) {
+        attempts.forEach(Attempt::cancel);
+        attempts.clear();
+        tip = newTip;
+        answer = null;
+        lastRefusal = null;
+    }
+
+    private Refused noReplica() {
+        Refused none = Refusals.NO_REPLICA;
+        return lastRefusal == null
+                ? none
+                : new Refused(none.code(), none.message() + " (the last said " + lastRefusal.code() + ")");
+    }
+
+    private void deliver(Answer proven) {
+        if (!ended) {
+            end();
+            recipient.answered(namesTip ? TipName.of(Objects.requireNonNull(tip)) : null, proven);
+        }
+    }
+
+    private void refuse(Refused refused) {
+        if (!ended) {
+            end();
+            recipient.refused(refused);
+        }
+    }
+
+    private void end() {
+        ended = true;
+        attempts.forEach(Attempt::cancel);
+    }
+
+    /** One replica's chance to answer. */
+    final class Attempt implements ReplicaLink.Caller {
+        final long sentNanos;
+        private final ReplicaLink link;
+        private int id;
+        private boolean begun;
+        private boolean over;
+
+        Attempt(ReplicaLink link, long sentNanos) {
+            this.link = link;
+            this.sentNanos = sentNanos;
+        }
+
+        long lateAtNanos() {
+            return sentNanos + forwarder.hedging.delayNanos();
+        }
+
+        boolean isLate(long nowNanos) {
+            return nowNanos - lateAtNanos() >= 0;
+        }
+
+        boolean isOver() {
+            return over;
+        }
+
+        void turnedLate(long nowNanos) {
+            if (!over) {
+                forwarder.watch(HedgedCall.this);
+                advance(nowNanos, false);
+            }
+        }
+
+        @Override
+        public void began() {
+            onLoop(() -> {
+                begun = true;
+                attempts.stream().filter(other -> !other.equals(this)).forEach(Attempt::cancel);
+            });
+        }
+
+        @Override
+        public void answered(boolean named, Answer given) {
+            onLoop(() -> {
+                over = true;
+                forwarder.hedging.answered(System.nanoTime() - sentNanos);
+                attempts.forEach(Attempt::cancel);
+                answer = given;
+                namesTip = named;
+                if (proved) {
+                    deliver(given);
+                }
+            });
+        }
+
+        @Override
+        public void refused(Refused refused) {
+            onLoop(() -> {
+                over = true;
+                lastRefusal = refused;
+                long nowNanos = System.nanoTime();
+                if (refused.equals(Refusals.GATEWAY_FULL)) {
+                    refuse(refused);
+                } else if (nowNanos - arrivedNanos >= PATIENCE_NANOS && !hasHope(nowNanos)) {
+                    refuse(noReplica());
+                } else {
+                    advance(nowNanos, false);
+                }
+            });
+        }
+
+        private void cancel() {
+            if (!over) {
+                over = true;
+                link.cancel(id);
+            }
+        }
+
+        /** Only the call's own loop knows whether the attempt still counts. */
+        private void onLoop(Runnable news) {
+            if (!forwarder.loop.inEventLoop()) {
+                Loops.offer(forwarder.loop, Lifecycle.orCrash(() -> onLoop(news)));
+            } else if (!over) {
+                news.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package tipfleet.serving.gateway;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Loops;
+
+/** One event loop's requests that wait for a poll of the tip, oldest first. */
+public final class ProofQueue {
+    private static final Refused UNREACHABLE =
+            new Refused("coordinator_unreachable", "this gateway cannot reach most coordinator nodes; retry");
+    private static final Refused NO_TIP = new Refused("no_tip", "no block has become the tip yet; retry");
+
+    /** Hears one of the two, on the loop, within a second, and never before {@link #await} has returned. */
+    public interface Waiter {
+        /** This block was the tip at some moment after {@link #await} was called. */
+        void proved(TipId tip);
+
+        void unproved(Refused why);
+    }
+
+    private record Waiting(long ticket, Waiter waiter) {}
+
+    private final TipProofs polls;
+    private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
+    private volatile boolean hasWaiters;
+
+    ProofQueue(TipProofs polls, EventLoop loop) {
+        this.polls = polls;
+        Runnable decide = Lifecycle.orCrash(this::decide);
+        polls.onResult(() -> {
+            if (hasWaiters) {
+                Loops.offer(loop, decide);
+            }
+        });
+    }
+
+    public void await(Waiter waiter) {
+        // Set before the ticket is taken, so that the result which covers the ticket finds it set.
+        if (!hasWaiters) {
+            hasWaiters = true;
+        }
+        queue.add(new Waiting(polls.ticket(), waiter));
+    }
+
+    /** The block that the last poll found, which the next will most likely find too. Null if it found none. */
+    @Nullable
+    TipId lastTip() {
+        TipId tip = polls.latest().tip();
+        return tip != null && tip.exists() ? tip : null;
+    }
+
+    private void decide() {
+        PollResult result = polls.latest();
+        TipId tip = result.tip();
+        while (!queue.isEmpty() && result.covers(queue.element().ticket())) {
+            Waiter waiter = queue.remove().waiter();
+            if (tip != null && tip.exists()) {
+                waiter.proved(tip);
+            } else {
+                waiter.unproved(tip == null ? UNREACHABLE : NO_TIP);
+            }
+        }
+        hasWaiters = !queue.isEmpty();
+    }
+}

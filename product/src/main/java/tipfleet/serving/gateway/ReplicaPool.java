@@ -1,0 +1,127 @@
+package tipfleet.serving.gateway;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Network;
+import tipfleet.serving.link.ByteBudget;
+import tipfleet.serving.link.ReplicaLink;
+
+/** A gateway's links to its replicas, and the choice among them. Any thread may use it. */
+final class ReplicaPool implements AutoCloseable {
+    /** More than this at one replica is a queue that no client would wait for. */
+    static final int MAX_OUTSTANDING = 4096;
+
+    /** Large answers that are arriving. Those that have arrived are counted with their clients' connections. */
+    private static final long ARRIVING_BYTES = 192 << 20;
+
+    private final Network network;
+    private final EventLoopGroup loops;
+    private final ByteBudget largeAnswers = new ByteBudget(ARRIVING_BYTES);
+    private final List<ReplicaLink> retiring = new ArrayList<>();
+    private volatile List<ReplicaLink> links = List.of();
+    private volatile int serving;
+    private volatile long servingNanos = System.nanoTime();
+
+    ReplicaPool(Network network, EventLoopGroup loops) {
+        this.network = network;
+        this.loops = loops;
+    }
+
+    /** New replicas are used once they say that they are ready. Those that are left out finish what they have begun. */
+    synchronized void setReplicas(List<Endpoint> replicas) {
+        Map<Endpoint, ReplicaLink> old = new HashMap<>();
+        links.forEach(link -> old.put(link.endpoint(), link));
+        links = replicas.stream()
+                .distinct()
+                .map(replica -> old.containsKey(replica)
+                        ? old.remove(replica)
+                        : new ReplicaLink(network, loops.next(), replica, largeAnswers))
+                .toList();
+        retiring.addAll(old.values());
+    }
+
+    int listed() {
+        return links.size();
+    }
+
+    /** How many replicas were ready and alive at the last check. */
+    int serving() {
+        return serving;
+    }
+
+    /** When some replica last was. Requests wait through a short outage, but not each anew in a long one. */
+    long lastServingNanos() {
+        return servingNanos;
+    }
+
+    /**
+     * Of two replicas drawn at random, the one with less outstanding. So a replica that has stalled collects few calls
+     * even before its silence gives it away.
+     *
+     * @param maxSilenceNanos leaves out the replicas that have been silent for longer
+     */
+    @Nullable
+    ReplicaLink choose(long nowNanos, long maxSilenceNanos, Predicate<ReplicaLink> suitable) {
+        List<ReplicaLink> all = links;
+        ReplicaLink first = draw(all, null, nowNanos, maxSilenceNanos, suitable);
+        if (first == null || first.outstanding() == 0) {
+            return first;
+        }
+        ReplicaLink second = draw(all, first, nowNanos, maxSilenceNanos, suitable);
+        return second != null && second.outstanding() < first.outstanding() ? second : first;
+    }
+
+    /** Call it every few milliseconds. */
+    synchronized void check(long nowNanos) {
+        int count = 0;
+        for (ReplicaLink link : links) {
+            link.check(nowNanos);
+            count += link.isReady() && link.silenceNanos(nowNanos) < ReplicaLink.DEAD_SILENCE_NANOS ? 1 : 0;
+        }
+        serving = count;
+        if (count > 0) {
+            servingNanos = nowNanos;
+        }
+        retiring.removeIf(link -> {
+            link.check(nowNanos);
+            boolean done = link.outstanding() == 0;
+            if (done) {
+                link.close();
+            }
+            return done;
+        });
+    }
+
+    @Override
+    public synchronized void close() {
+        links.forEach(ReplicaLink::close);
+        retiring.forEach(ReplicaLink::close);
+    }
+
+    private static @Nullable ReplicaLink draw(
+            List<ReplicaLink> all,
+            @Nullable ReplicaLink except,
+            long nowNanos,
+            long maxSilenceNanos,
+            Predicate<ReplicaLink> suitable) {
+        int start = ThreadLocalRandom.current().nextInt(Math.max(1, all.size()));
+        for (int i = 0; i < all.size(); i++) {
+            ReplicaLink link = all.get((start + i) % all.size());
+            if (isUsable(link, nowNanos, maxSilenceNanos) && !link.equals(except) && suitable.test(link)) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isUsable(ReplicaLink link, long nowNanos, long maxSilenceNanos) {
+        return link.isReady() && link.outstanding() < MAX_OUTSTANDING && link.silenceNanos(nowNanos) < maxSilenceNanos;
+    }
+}

@@ -1,0 +1,81 @@
+package tipfleet.serving.gateway;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.os.SetupException;
+
+/** Lists of replicas, as people write them. */
+public final class ReplicaUrls {
+    private static final int MAX_PORT = 65_535;
+
+    private static final int HTTP_PORT = 80;
+
+    private ReplicaUrls() {}
+
+    /** Takes {@code http://HOST:PORT}, or just {@code HOST:PORT}. */
+    public static URI parse(String text) {
+        try {
+            var url = new URI((text.contains("://") ? text : "http://" + text).replaceFirst("/$", ""));
+            if (url.getPort() <= MAX_PORT
+                    && url.equals(new URI("http", null, url.getHost(), url.getPort(), null, null, null))) {
+                return url;
+            }
+        } catch (URISyntaxException e) {
+            // Reported below, like any other wrong form.
+        }
+        throw new IllegalArgumentException("expected http://HOST:PORT");
+    }
+
+    public static Endpoint endpoint(URI url) {
+        return Endpoint.parse(url.getHost() + ":" + (url.getPort() < 0 ? HTTP_PORT : url.getPort()));
+    }
+
+    /** One URL to a line. Blank lines, and anything after {@code #}, are left out. */
+    public static List<URI> read(Path file) throws IOException {
+        var urls = new ArrayList<URI>();
+        List<String> lines =
+                Files.readString(file).replaceFirst("^\uFEFF", "").lines().toList();
+        for (int i = 0; i < lines.size(); i++) {
+            String text = lines.get(i).replaceFirst("#.*", "").strip();
+            try {
+                if (!text.isEmpty()) {
+                    urls.add(parse(text));
+                }
+            } catch (IllegalArgumentException e) {
+                throw new SetupException("line " + (i + 1) + " of " + file + ": " + e.getMessage(), e);
+            }
+        }
+        return urls;
+    }
+
+    /** One of {@code count} parts of a fleet, numbered from 0. Neighbours in the list go to different parts. */
+    public record Share(int index, int count) {
+        public Share {
+            if (index < 0 || index >= count) {
+                throw new IllegalArgumentException("in a share K/N, K must be from 0 to N-1");
+            }
+        }
+
+        public static Share parse(String text) {
+            if (!text.matches("[0-9]{1,6}/[0-9]{1,6}")) {
+                throw new IllegalArgumentException("expected a share K/N, such as 0/4");
+            }
+            int slash = text.indexOf('/');
+            return new Share(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
+        }
+
+        public <T> List<T> of(List<T> replicas) {
+            return IntStream.range(0, replicas.size())
+                    .filter(i -> i % count == index)
+                    .mapToObj(replicas::get)
+                    .toList();
+        }
+    }
+}

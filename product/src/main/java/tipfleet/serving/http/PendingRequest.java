@@ -1,0 +1,74 @@
+package tipfleet.serving.http;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
+
+/** One request's place in its connection's order of responses. Its event loop owns it. */
+final class PendingRequest implements Recipient {
+    final ParsedRequest request;
+    final long arrivedNanos;
+
+    /** Whether the connection ends after the response. */
+    boolean last;
+
+    /** Writes the response, once there is one. */
+    @Nullable
+    Consumer<ResponseWriter> response;
+
+    /** The memory that the response takes while it waits for earlier ones. */
+    int responseBytes;
+
+    private final ClientConnection connection;
+    private volatile boolean waiting = true;
+
+    PendingRequest(ClientConnection connection, ParsedRequest request, long arrivedNanos) {
+        this.connection = connection;
+        this.request = request;
+        this.arrivedNanos = arrivedNanos;
+        last = request.last();
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return waiting;
+    }
+
+    @Override
+    public void answered(@Nullable TipName tip, Answer answer) {
+        if (waiting) {
+            int bytes = answer.body().remaining();
+            Answer kept = bytes > PIECE_BYTES || connection.sendsAtOnce(this) ? answer : answer.copy();
+            respond(bytes, out -> connection.writeAnswer(this, tip, kept));
+        }
+    }
+
+    @Override
+    public void refused(Refused refused) {
+        respond(0, out -> connection.writeRefusal(this, refused));
+    }
+
+    void respond(int bytes, Consumer<ResponseWriter> write) {
+        if (waiting) {
+            waiting = false;
+            response = write;
+            responseBytes = bytes;
+            connection.responded(this);
+        }
+    }
+
+    void cancel() {
+        waiting = false;
+    }
+
+    /** Cancels it, and gives the same request to begin afresh. */
+    PendingRequest restarted() {
+        cancel();
+        PendingRequest again = new PendingRequest(connection, request, arrivedNanos);
+        again.last = last;
+        return again;
+    }
+}

@@ -1,0 +1,29 @@
+package tipfleet.serving.http;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tipfleet.serving.admission.Workers;
+import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.api.RpcHandler;
+
+/** What all the event loops of one port share. Any thread may use it. */
+final class PortState {
+    final QueryLimits limits;
+    final RpcHandler rpc;
+    final QueryMetrics metrics;
+    final Map<String, Upgrade> upgrades;
+
+    /** Apart from all other work, so that a busy server can still be watched. */
+    final Workers scrapers = Workers.threads(1, new DefaultThreadFactory("metrics", true));
+
+    volatile boolean draining;
+
+    PortState(QueryLimits limits, RpcHandler rpc, QueryMetrics metrics, List<Upgrade> upgrades) {
+        this.limits = limits;
+        this.rpc = rpc;
+        this.metrics = metrics;
+        this.upgrades = upgrades.stream().collect(Collectors.toUnmodifiableMap(Upgrade::protocol, upgrade -> upgrade));
+    }
+}

@@ -1,0 +1,297 @@
+package tipfleet.serving.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.Router;
+import tipfleet.serving.http.Upgrade;
+
+/**
+ * A replica's end of one gateway's link. Its event loop owns it.
+ *
+ * <p>It takes in a whole read before it answers any of it. So calls that a gateway has cancelled while this machine stood
+ * still cost nothing, and the rest share one write. A large answer goes a piece at a time, each once the socket has taken
+ * the last, so small answers pass it.
+ */
+final class GatewayLink extends LinkFrames.Reader {
+    /** A gateway pings every second. */
+    private static final long SILENCE_SECONDS = 10;
+
+    private static final int FIRST_BUFFER_BYTES = 2048;
+
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+    private final Channel channel;
+    private final LinkUpgrade replica;
+    private final Backend backend;
+    private final IntObjectMap<LinkCall> calls = new IntObjectHashMap<>();
+    private final ArrayDeque<LinkCall> arrived = new ArrayDeque<>();
+    private final ArrayDeque<LinkCall> sending = new ArrayDeque<>();
+    private final Runnable flush = this::flush;
+
+    private long epoch;
+    private @Nullable Hash block;
+    private @Nullable ByteBuf batch;
+    private boolean flushDue;
+    private boolean pieceDue;
+    private boolean statusDue = true;
+    private boolean saidReady;
+    private boolean draining;
+
+    private GatewayLink(Channel channel, LinkUpgrade replica, Backend backend) {
+        this.channel = channel;
+        this.replica = replica;
+        this.backend = backend;
+    }
+
+    static void install(Channel channel, LinkUpgrade replica, Backend backend) {
+        GatewayLink link = new GatewayLink(channel, replica, backend);
+        // Whatever the kernel has taken is ahead of every later answer, and left alone it takes megabytes.
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * Recipient.PIECE_BYTES);
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 19, 1 << 20));
+        channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS, TimeUnit.SECONDS), link);
+        int start = LinkFrames.begin(link.out(), LinkFrames.NAME);
+        LinkFrames.writeText(link.out(), replica.replicaId);
+        link.endFrame(start);
+    }
+
+    @Override
+    void received(byte type, ByteBuf fields) {
+        switch (type) {
+            case LinkFrames.TIP -> {
+                epoch = fields.readLong();
+                block = LinkFrames.readHash(fields);
+            }
+            case LinkFrames.CALL -> accept(fields);
+            case LinkFrames.CANCEL -> {
+                LinkCall call = calls.remove(fields.readInt());
+                if (call != null) {
+                    call.waiting = false;
+                }
+            }
+            case LinkFrames.PING -> statusDue = true;
+            default -> throw new CorruptedFrameException("a frame of type " + type);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+        serve();
+    }
+
+    /** A gateway that has stopped reading gets no more answers until it goes on. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        channel.config().setAutoRead(channel.isWritable());
+        if (channel.isWritable()) {
+            Loops.offer(channel.eventLoop(), this::serve);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        draining |= event == Upgrade.Event.DRAINING;
+        flush();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        calls.values().forEach(call -> call.waiting = false);
+        arrived.clear();
+        while (!sending.isEmpty()) {
+            finishSending();
+        }
+    }
+
+    private void accept(ByteBuf fields) {
+        int id = fields.readInt();
+        HttpMethod method = fields.readBoolean() ? HttpMethod.POST : HttpMethod.GET;
+        String target = LinkFrames.readText(fields);
+        String position = LinkFrames.readText(fields);
+        Bytes body = fields.isReadable() ? Bytes.wrap(ByteBufUtil.getBytes(fields)) : Bytes.EMPTY;
+        if (block == null) {
+            throw new CorruptedFrameException("a call before any tip");
+        }
+        if (Router.route(method, target) instanceof Route.Gated route) {
+            LinkCall call = new LinkCall(id, new Call(route, target, position, body), epoch, block);
+            calls.put(id, call);
+            arrived.add(call);
+        } else {
+            writeRefusal(id, new Refused("unknown_route", "this replica's release does not know the route"));
+        }
+    }
+
+    private void serve() {
+        flushDue = true;
+        while (!arrived.isEmpty() && channel.isWritable()) {
+            LinkCall next = arrived.remove();
+            if (next.waiting) {
+                replica.answers.answerAt(channel.eventLoop(), next.epoch, next.block, next.call, next);
+            }
+        }
+        flush();
+    }
+
+    private void writeRefusal(int id, Refused refused) {
+        replica.metrics.refused(refused);
+        int start = LinkFrames.begin(out(), LinkFrames.REFUSED);
+        out().writeInt(id);
+        LinkFrames.writeText(out(), refused.code());
+        LinkFrames.writeText(out(), refused.message());
+        endFrame(start);
+    }
+
+    private void schedulePiece() {
+        if (!pieceDue && !sending.isEmpty()) {
+            pieceDue = true;
+            Loops.afterNextPoll(channel.eventLoop(), this::sendPiece);
+        }
+    }
+
+    private void sendPiece() {
+        while (!sending.isEmpty() && !sending.element().waiting) {
+            finishSending();
+        }
+        if (sending.isEmpty()) {
+            pieceDue = false;
+            return;
+        }
+        LinkCall call = sending.element();
+        int start = LinkFrames.begin(out(), LinkFrames.PIECE);
+        int bytes = Math.min(call.rest.remaining(), Recipient.PIECE_BYTES);
+        out().writeInt(call.id).writeBytes(call.rest.slice(call.rest.position(), bytes));
+        LinkFrames.end(out(), start);
+        if (!call.rest.position(call.rest.position() + bytes).hasRemaining()) {
+            finishSending();
+        }
+        write().addListener(_ -> {
+            pieceDue = false;
+            schedulePiece();
+        });
+    }
+
+    private void finishSending() {
+        LinkCall call = sending.remove();
+        calls.remove(call.id);
+        replica.largeAnswers.giveBack(call.rest.limit());
+    }
+
+    private ByteBuf out() {
+        if (batch == null) {
+            batch = channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+        }
+        return batch;
+    }
+
+    private void endFrame(int start) {
+        LinkFrames.end(out(), start);
+        if (out().readableBytes() >= Recipient.PIECE_BYTES) {
+            write();
+        } else if (!flushDue) {
+            flushDue = Loops.offer(channel.eventLoop(), flush);
+        }
+    }
+
+    private void flush() {
+        flushDue = false;
+        boolean ready = !draining && backend.ready();
+        if (statusDue || ready != saidReady) {
+            statusDue = false;
+            saidReady = ready;
+            int start = LinkFrames.begin(out(), LinkFrames.STATUS);
+            LinkFrames.end(out().writeBoolean(ready), start);
+        }
+        if (batch != null) {
+            write();
+        }
+    }
+
+    private ChannelFuture write() {
+        ByteBuf whole = out();
+        batch = null;
+        return channel.writeAndFlush(whole);
+    }
+
+    private final class LinkCall implements Recipient {
+        final int id;
+        final Call call;
+        final long epoch;
+        final Hash block;
+        final long arrivedNanos = System.nanoTime();
+        volatile boolean waiting = true;
+
+        /** What is left to send of a large body. */
+        ByteBuffer rest = NOTHING;
+
+        LinkCall(int id, Call call, long epoch, Hash block) {
+            this.id = id;
+            this.call = call;
+            this.epoch = epoch;
+            this.block = block;
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return waiting;
+        }
+
+        @Override
+        public void answered(@Nullable TipName tip, Answer answer) {
+            ByteBuffer body = answer.body().slice();
+            boolean large = body.limit() > PIECE_BYTES;
+            if (!waiting || (large && !replica.largeAnswers.tryTake(body.limit()))) {
+                refused(Refusals.OVERLOADED);
+                return;
+            }
+            replica.metrics.responded(call.route(), answer.status(), arrivedNanos);
+            int start = LinkFrames.begin(out(), LinkFrames.ANSWER);
+            out().writeInt(id)
+                    .writeShort(answer.status().code)
+                    .writeBoolean(tip != null)
+                    .writeInt(body.limit());
+            if (large) {
+                rest = body;
+                sending.add(this);
+                schedulePiece();
+            } else {
+                calls.remove(id);
+                out().writeBytes(body);
+            }
+            endFrame(start);
+        }
+
+        @Override
+        public void refused(Refused refused) {
+            if (waiting) {
+                calls.remove(id);
+                writeRefusal(id, refused);
+            }
+        }
+    }
+}

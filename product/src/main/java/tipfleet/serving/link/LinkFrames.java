@@ -1,0 +1,110 @@
+package tipfleet.serving.link;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.timeout.ReadTimeoutException;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * The link's format. A gateway upgrades a connection to the replica's query port, and both ends prove that they are in
+ * one fleet. Then each sends frames: a length of 4 bytes, a type, and these fields. A text has a length of 2 bytes.
+ *
+ * <pre>
+ * gateway  TIP      epoch[8] hash[32]                   the calls that follow are answered from this block
+ *          CALL     id[4] isRpc[1] target position body
+ *          CANCEL   id[4]
+ *          PING                                         asks for a STATUS
+ * replica  NAME     id                                  its first frame
+ *          STATUS   ready[1]                            also whenever that changes
+ *          ANSWER   id[4] status[2] namesTip[1] length[4] the body, unless it is longer than a piece
+ *          PIECE    id[4] more of the body
+ *          REFUSED  id[4] code message
+ * </pre>
+ */
+final class LinkFrames {
+    /** Names the format and its version, both as the HTTP upgrade and as the handshake's service. */
+    static final String PROTOCOL = "tipfleet-link/1";
+
+    static final byte TIP = 1;
+    static final byte CALL = 2;
+    static final byte CANCEL = 3;
+    static final byte PING = 4;
+    static final byte NAME = 5;
+    static final byte STATUS = 6;
+    static final byte ANSWER = 7;
+    static final byte PIECE = 8;
+    static final byte REFUSED = 9;
+
+    /** Far more than the largest request body, or a piece. */
+    private static final int MAX_FRAME_BYTES = 16 << 20;
+
+    private LinkFrames() {}
+
+    /** Returns what to give {@link #end} after the fields. */
+    static int begin(ByteBuf out, byte type) {
+        int start = out.writerIndex();
+        out.writeInt(0).writeByte(type);
+        return start;
+    }
+
+    static void end(ByteBuf out, int start) {
+        out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+    }
+
+    static void writeText(ByteBuf out, String text) {
+        // In bulk: Netty writes characters one at a time.
+        out.writeShort(text.length()).writeBytes(text.getBytes(ISO_8859_1));
+    }
+
+    static String readText(ByteBuf in) {
+        int length = in.readUnsignedShort();
+        return length == 0 ? "" : in.readString(length, ISO_8859_1);
+    }
+
+    static void writeHash(ByteBuf out, Hash hash) {
+        out.writeLong(hash.w0()).writeLong(hash.w1()).writeLong(hash.w2()).writeLong(hash.w3());
+    }
+
+    static Hash readHash(ByteBuf in) {
+        return new Hash(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    }
+
+    /** One end of a link. A failure closes the link, and is logged unless it is the network's. */
+    abstract static class Reader extends ByteToMessageDecoder {
+        private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
+
+        /** The fields are valid only during the call. */
+        abstract void received(byte type, ByteBuf fields);
+
+        @Override
+        protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            while (in.readableBytes() >= Integer.BYTES) {
+                int length = in.getInt(in.readerIndex());
+                if (length < 1 || length > MAX_FRAME_BYTES) {
+                    in.skipBytes(in.readableBytes());
+                    throw new CorruptedFrameException("a frame of " + length + " bytes");
+                }
+                if (in.readableBytes() < Integer.BYTES + length) {
+                    return;
+                }
+                received(in.skipBytes(Integer.BYTES).readByte(), in.readSlice(length - 1));
+            }
+        }
+
+        @Override
+        public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {
+                LOG.error("closing the link with {}", context.channel().remoteAddress(), cause);
+            }
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,342 @@
+package tipfleet.serving.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.net.Dialer;
+import tipfleet.runtime.net.Network;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.Status;
+
+/**
+ * A gateway's link to one replica, which it dials again whenever it breaks. All of the gateway's event loops share it, so
+ * that their calls share packets. Any thread may use it; one loop does its reading and writing.
+ *
+ * <p>A replica's health is only what its link shows: whether it is open, how long it has been silent, and whether the
+ * replica says that it is ready. What becomes of a call has no part in it, so no request can take a replica out of use.
+ */
+public final class ReplicaLink implements AutoCloseable {
+    /** What {@link #send} returns when the link has just broken. */
+    public static final int NOT_SENT = 0;
+
+    /** A replica that owes a reply and has sent nothing for this long is taken to be paused or cut off. */
+    public static final long DEAD_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** A new connection finds a healed network sooner than an old one, which has been backing off. */
+    private static final long REDIAL_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long IDLE_PING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long UNREADY_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+    private static final int FIRST_BUFFER_BYTES = 512;
+    private static final Refused BROKEN = new Refused("link_broken", "the link to the replica broke");
+
+    /** Hears of one call, on the link's event loop. After it was cancelled, it may hear once more. */
+    public interface Caller {
+        /** A large answer has begun to arrive. */
+        void began();
+
+        /** The answer has a body of its own. */
+        void answered(boolean namesTip, Answer answer);
+
+        /** The replica refused, or the link broke. */
+        void refused(Refused refused);
+    }
+
+    private final Endpoint endpoint;
+    private final EventLoop loop;
+    private final ByteBudget largeAnswers;
+    private final Dialer dialer;
+    private final Runnable flush = this::flush;
+
+    // Guarded by this.
+    private IntObjectMap<Caller> callers = new IntObjectHashMap<>();
+    private @Nullable Channel channel;
+    private @Nullable ByteBuf batch;
+    private @Nullable TipId namedTip;
+    private int lastId;
+    private boolean flushDue;
+    private boolean pinging;
+
+    private volatile String replicaId = "";
+    private volatile boolean ready;
+    private volatile int outstanding;
+    private volatile long heardNanos;
+
+    /** Since when the replica has owed a reply and sent nothing at all. */
+    private volatile long waitingNanos = NOT_WAITING;
+
+    /** @param largeAnswers bounds those that are arriving, over all links */
+    public ReplicaLink(Network network, EventLoop loop, Endpoint endpoint, ByteBudget largeAnswers) {
+        this.endpoint = endpoint;
+        this.loop = loop;
+        this.largeAnswers = largeAnswers;
+        dialer = network.dialUpgraded(
+                loop, endpoint, () -> new LinkUpgrade.Asking(endpoint), LinkFrames.PROTOCOL, this::opened);
+    }
+
+    public Endpoint endpoint() {
+        return endpoint;
+    }
+
+    /** Empty until the replica has said. */
+    public String replicaId() {
+        return replicaId;
+    }
+
+    /** Whether the link is open, and the replica has last said that it is ready. */
+    public boolean isReady() {
+        return ready;
+    }
+
+    public int outstanding() {
+        return outstanding;
+    }
+
+    public long silenceNanos(long nowNanos) {
+        long since = waitingNanos;
+        return since == NOT_WAITING ? 0 : nowNanos - since;
+    }
+
+    /** Returns the call's id, or {@link #NOT_SENT}. */
+    public synchronized int send(TipId tip, Call call, Caller caller) {
+        if (channel == null) {
+            return NOT_SENT;
+        }
+        ByteBuf out = out(channel);
+        if (!tip.equals(namedTip)) {
+            namedTip = tip;
+            int start = LinkFrames.begin(out, LinkFrames.TIP);
+            LinkFrames.writeHash(out.writeLong(tip.epoch()), tip.hash());
+            LinkFrames.end(out, start);
+        }
+        lastId = lastId == Integer.MAX_VALUE ? 1 : lastId + 1;
+        int start = LinkFrames.begin(out, LinkFrames.CALL);
+        out.writeInt(lastId).writeBoolean(call.isRpc());
+        LinkFrames.writeText(out, call.target());
+        LinkFrames.writeText(out, call.position());
+        LinkFrames.end(out.writeBytes(call.body().array()), start);
+        callers.put(lastId, caller);
+        outstanding = callers.size();
+        flushSoon();
+        return lastId;
+    }
+
+    /** It costs no packet of its own on a busy link: the replica is told with the next call, or at the next check. */
+    public synchronized void cancel(int id) {
+        if (take(id) != null && channel != null) {
+            ByteBuf out = out(channel);
+            int start = LinkFrames.begin(out, LinkFrames.CANCEL);
+            LinkFrames.end(out.writeInt(id), start);
+        }
+    }
+
+    /** Makes the replica show whether it is alive, if it has not just done so. A call is late there. */
+    public void probe(long nowNanos) {
+        if (nowNanos - heardNanos > PROBE_NANOS) {
+            ping();
+        }
+    }
+
+    /** Keeps the replica's health known, and gives up a dead connection. Call it every few milliseconds. */
+    public synchronized void check(long nowNanos) {
+        if (channel == null) {
+            return;
+        }
+        long silence = silenceNanos(nowNanos);
+        if (silence > REDIAL_SILENCE_NANOS) {
+            channel.close();
+        } else if (silence > PROBE_NANOS || nowNanos - heardNanos > (ready ? IDLE_PING_NANOS : UNREADY_PING_NANOS)) {
+            ping();
+        }
+        if (batch != null && !flushDue) {
+            flushDue = true;
+            Loops.offer(loop, flush);
+        }
+    }
+
+    @Override
+    public void close() {
+        dialer.close();
+    }
+
+    private synchronized void ping() {
+        if (channel != null && !pinging) {
+            pinging = true;
+            ByteBuf out = out(channel);
+            LinkFrames.end(out, LinkFrames.begin(out, LinkFrames.PING));
+            flushSoon();
+        }
+    }
+
+    private ByteBuf out(Channel open) {
+        if (batch == null) {
+            batch = open.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+        }
+        return batch;
+    }
+
+    /** Sends the batch once the link's loop has read all its sockets. The replica then owes a reply. */
+    private void flushSoon() {
+        if (waitingNanos == NOT_WAITING) {
+            waitingNanos = System.nanoTime();
+        }
+        if (!flushDue) {
+            flushDue = true;
+            Loops.offer(loop, flush);
+        }
+    }
+
+    private void flush() {
+        ByteBuf whole;
+        Channel to;
+        synchronized (this) {
+            flushDue = false;
+            whole = batch;
+            to = channel;
+            batch = null;
+        }
+        if (whole != null) {
+            Objects.requireNonNull(to).writeAndFlush(whole, to.voidPromise());
+        }
+    }
+
+    private synchronized @Nullable Caller take(int id) {
+        Caller caller = callers.remove(id);
+        outstanding = callers.size();
+        return caller;
+    }
+
+    private synchronized @Nullable Caller find(int id) {
+        return callers.get(id);
+    }
+
+    private synchronized void opened(Channel proved) {
+        channel = proved;
+        heardNanos = System.nanoTime();
+        proved.pipeline().addLast(new Replies());
+    }
+
+    private void closed() {
+        IntObjectMap<Caller> lost;
+        synchronized (this) {
+            ReferenceCountUtil.release(batch);
+            batch = null;
+            channel = null;
+            namedTip = null;
+            pinging = false;
+            ready = false;
+            waitingNanos = NOT_WAITING;
+            lost = callers;
+            callers = new IntObjectHashMap<>();
+            outstanding = 0;
+        }
+        lost.values().forEach(caller -> caller.refused(BROKEN));
+    }
+
+    private record Arriving(boolean namesTip, Status status, ByteBuffer body) {}
+
+    private final class Replies extends LinkFrames.Reader {
+        private final IntObjectMap<Arriving> arriving = new IntObjectHashMap<>();
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+            heardNanos = System.nanoTime();
+            waitingNanos = NOT_WAITING;
+            super.channelRead(context, bytes);
+        }
+
+        @Override
+        void received(byte type, ByteBuf fields) {
+            switch (type) {
+                case LinkFrames.NAME -> replicaId = LinkFrames.readText(fields);
+                case LinkFrames.STATUS -> status(fields.readBoolean());
+                case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
+                case LinkFrames.PIECE -> piece(fields.readInt(), fields);
+                case LinkFrames.REFUSED -> {
+                    Caller caller = take(fields.readInt());
+                    if (caller != null) {
+                        caller.refused(new Refused(LinkFrames.readText(fields), LinkFrames.readText(fields)));
+                    }
+                }
+                default -> throw new CorruptedFrameException("a frame of type " + type);
+            }
+            if (!arriving.isEmpty()) {
+                forgetCancelled();
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            closed();
+            forgetCancelled();
+        }
+
+        private void status(boolean isReady) {
+            synchronized (ReplicaLink.this) {
+                ready = isReady;
+                pinging = false;
+            }
+        }
+
+        private void answer(int id, ByteBuf fields) {
+            Status status = Status.of(fields.readUnsignedShort());
+            boolean namesTip = fields.readBoolean();
+            int length = fields.readInt();
+            Caller caller = length == fields.readableBytes() ? take(id) : find(id);
+            if (caller == null) {
+                return;
+            }
+            if (length == fields.readableBytes()) {
+                caller.answered(namesTip, new Answer(status, ByteBuffer.wrap(ByteBufUtil.getBytes(fields))));
+            } else if (largeAnswers.tryTake(length)) {
+                arriving.put(id, new Arriving(namesTip, status, ByteBuffer.allocate(length)));
+                caller.began();
+            } else {
+                cancel(id);
+                caller.refused(Refusals.GATEWAY_FULL);
+            }
+        }
+
+        private void piece(int id, ByteBuf bytes) {
+            Arriving answer = arriving.get(id);
+            if (answer == null || answer.body().put(bytes.nioBuffer()).hasRemaining()) {
+                return;
+            }
+            Caller caller = take(id);
+            if (caller != null) {
+                caller.answered(
+                        answer.namesTip(),
+                        new Answer(answer.status(), answer.body().flip()));
+            }
+        }
+
+        /** Gives back the room of the large answers that nobody waits for any more, the complete ones among them. */
+        private void forgetCancelled() {
+            for (int id : List.copyOf(arriving.keySet())) {
+                if (find(id) == null) {
+                    largeAnswers.giveBack(arriving.remove(id).body().capacity());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package tipfleet.serving.replica;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Network;
+import tipfleet.serving.admission.DiskWatch;
+import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.answer.QueryMetrics;
+import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.http.QueryLimits;
+import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.link.LinkUpgrade;
+import tipfleet.serving.rpc.JsonRpc;
+
+/** Puts a replica's query port together: HTTP for clients and links for gateways, both answered from its snapshots. */
+public final class QueryPort {
+    private QueryPort() {}
+
+    /** Listens on the endpoint, or throws {@link SetupException}. */
+    public static QueryServer start(
+            String replicaId,
+            Endpoint endpoint,
+            QueryLimits limits,
+            Network network,
+            SnapshotSource source,
+            EventLoopGroup loops) {
+        LinkUpgrade links = new LinkUpgrade(
+                replicaId,
+                network,
+                (loop, epoch, block, call, recipient) -> source.backendOf(loop).answerAt(epoch, block, call, recipient),
+                source.metrics);
+        return new QueryServer(endpoint, limits, source.rpc, source.metrics, source::backendOf, List.of(links), loops);
+    }
+
+    public static SnapshotSource source(TipGate gate, PrometheusRegistry registry, QueryLimits limits) {
+        return new SnapshotSource(
+                gate, new JsonRpc(), DiskWatch.ofKernel(), new QueryMetrics(registry), limits.queueDelay());
+    }
+}

@@ -1,0 +1,122 @@
+package tipfleet.serving.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.api.Sample.A9;
+import static tipfleet.serving.api.Sample.BOB;
+import static tipfleet.serving.http.TestServer.eventually;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.http.TestServer;
+import tipfleet.serving.http.Wire;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.SlowReads;
+
+/** Queries that cannot be answered on the event loop, and the cheap ones beside them. */
+class OffloadTest {
+    private static final String BLOCK = Wire.request("GET", "/v1/blocks/8");
+    private static final String BALANCE_CALL = Wire.post(
+            "/rpc",
+            "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_getBalance\",\"params\":[\"" + BOB + "\",\"latest\"]}");
+
+    @AutoClose
+    private final TestServer replica = new TestServer();
+
+    private final Semaphore disk = new Semaphore(0);
+
+    @AfterEach
+    void freeReads() {
+        disk.release(1 << 20);
+    }
+
+    @Test
+    void queriesThatNeedAnotherMachineWaitSideBySideAndOffTheLoop() throws IOException {
+        String expected = replica.get("/v1/blocks/8").body();
+        replica.snapshot.duringRead = () -> {
+            SlowReads.deadlineNanos();
+            disk.acquireUninterruptibly();
+        };
+        Wire wire = replica.connect().send(BLOCK.repeat(30));
+        Wire caller = replica.connect().send(BALANCE_CALL);
+        eventually().until(() -> disk.getQueueLength() == 31);
+
+        assertThat(replica.get("/v1/tip").status()).isEqualTo(200);
+        freeReads();
+
+        for (int i = 0; i < 30; i++) {
+            assertThat(wire.read().body()).isEqualTo(expected);
+        }
+        assertThat(caller.read().headers()).containsEntry("Ledger-Block", "9:" + A9.hash());
+    }
+
+    @Test
+    void historyThatCannotBeHadIsRefusedAndNeverAbsent() throws IOException {
+        replica.snapshot.duringRead = () -> {
+            SlowReads.deadlineNanos();
+            throw new HistoryUnavailableException("planted", null);
+        };
+
+        assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
+    }
+
+    @Test
+    void cheapCallsDoNotWaitBehindCostlyOnes() throws IOException {
+        replica.snapshot.duringRead = () -> {
+            ReadMeter.charge(16 << 20);
+            disk.acquireUninterruptibly();
+        };
+        List<Wire> heavy = new ArrayList<>();
+        for (int i = 0; i < 32; i++) {
+            heavy.add(replica.connect().send(i % 2 == 0 ? BLOCK : BALANCE_CALL));
+        }
+        eventually().until(replica::metrics, text -> text.contains("{reason=\"overloaded\"} 30"));
+        replica.snapshot.duringRead = () -> {};
+
+        assertThat(replica.connect().send(BALANCE_CALL).read().status()).isEqualTo(200);
+        assertThat(replica.get("/v1/blocks/8").status()).isEqualTo(200);
+        freeReads();
+        int answered = 0;
+        for (Wire wire : heavy) {
+            answered += wire.read().status() == 200 ? 1 : 0;
+        }
+        assertThat(answered).isEqualTo(2);
+    }
+
+    @Test
+    void hangingUpStopsACostlyCallAtItsNextRead() throws IOException {
+        AtomicInteger reading = new AtomicInteger();
+        replica.snapshot.duringRead = () -> {
+            ReadMeter.charge(16 << 20);
+            reading.incrementAndGet();
+            while (disk.availablePermits() == 0) {
+                ReadMeter.charge(1);
+                LockSupport.parkNanos(1_000_000);
+            }
+        };
+        Wire wire = replica.connect().send(BALANCE_CALL);
+        eventually().until(() -> reading.get() == 1);
+
+        wire.close();
+
+        eventually().until(replica.gate::pins, pins -> pins == 0);
+        assertThat(replica.metrics()).contains("{reason=\"hung_up\"}").doesNotContain("{reason=\"timeout\"}");
+    }
+
+    @Test
+    void hungReadIsRefusedByItsDeadlineAndMakesTheReplicaUnreadyWhileItLasts() throws IOException {
+        replica.snapshot.duringRead = disk::acquireUninterruptibly;
+
+        assertThat(replica.connect().send(BALANCE_CALL).read().status()).isEqualTo(429);
+        eventually().until(() -> replica.get("/health/ready").status() == 503);
+        freeReads();
+        eventually().until(() -> replica.get("/health/ready").status() == 200);
+    }
+}

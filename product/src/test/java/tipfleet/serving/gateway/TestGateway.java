@@ -1,0 +1,100 @@
+package tipfleet.serving.gateway;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.net.Transport;
+import tipfleet.serving.http.TestServer;
+import tipfleet.serving.http.Wire;
+
+/** A real gateway on a free port, whose polls the test answers. */
+public final class TestGateway implements AutoCloseable, TipProofs {
+    /** What the next poll finds. Null is a coordinator with no quorum. */
+    public volatile Supplier<TipId> tip;
+
+    /** While it is set, no poll returns. */
+    public volatile boolean holdingPolls;
+
+    public final Gateway gateway;
+
+    private final EventLoopGroup loops;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final AtomicLong nextPoll = new AtomicLong(1);
+    private volatile PollResult latest = PollResult.NONE;
+
+    public TestGateway(int threads, Supplier<TipId> tip, Endpoint... replicas) {
+        this.tip = tip;
+        loops = Transport.eventLoops("test-gateway", threads);
+        gateway = new Gateway(GatewaySettings.onLoopback(0), TestServer.NETWORK, this, Gateway.Extensions.NONE, loops);
+        gateway.setReplicas(List.of(replicas));
+        loops.scheduleWithFixedDelay(this::poll, 0, 1, TimeUnit.MILLISECONDS);
+    }
+
+    public static TestGateway inFrontOf(TestServer replica) {
+        TestGateway front = new TestGateway(
+                1, () -> TipId.of(1, replica.gate.tip()), new Endpoint("127.0.0.1", replica.server.port()));
+        front.awaitReady(1);
+        return front;
+    }
+
+    public int port() {
+        return gateway.port();
+    }
+
+    public Wire.Response send(String request) throws IOException {
+        try (Wire wire = new Wire(port())) {
+            return wire.send(request).read();
+        }
+    }
+
+    public void awaitReady(int replicas) {
+        TestServer.eventually().until(() -> metric("replicas_ready") == replicas);
+    }
+
+    public double metric(String name) throws IOException {
+        String prefix = "tipfleet_gateway_" + name + " ";
+        return send(Wire.request("GET", "/metrics"))
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Override
+    public long ticket() {
+        return nextPoll.get();
+    }
+
+    @Override
+    public PollResult latest() {
+        return latest;
+    }
+
+    @Override
+    public void onResult(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void close() {
+        holdingPolls = false;
+        gateway.close();
+        Transport.stop(loops);
+    }
+
+    private void poll() {
+        if (!holdingPolls) {
+            latest = new PollResult(nextPoll.getAndIncrement(), tip.get());
+            listeners.forEach(Runnable::run);
+        }
+    }
+}

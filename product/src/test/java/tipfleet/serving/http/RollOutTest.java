@@ -1,0 +1,79 @@
+package tipfleet.serving.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.http.TestServer.eventually;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.api.Sample;
+import tipfleet.serving.rpc.JsonRpc;
+
+/** What balancers and pooled clients need of a server that is full, or is about to stop. */
+class RollOutTest {
+    @AutoClose
+    private final TestServer replica = new TestServer();
+
+    @Test
+    void drainingServerEndsEachConnectionWithItsAnswers() throws IOException {
+        Wire pooled = replica.connect();
+        assertThat(pooled.get("/v1/tip").headers()).doesNotContainKey("Connection");
+
+        replica.server.drain();
+
+        List<Wire.Response> responses =
+                pooled.send(Wire.request("GET", "/v1/tip").repeat(3)).readAll();
+        assertThat(responses).extracting(Wire.Response::status).containsExactly(200, 200, 200);
+        assertThat(responses.getLast().headers()).containsEntry("Connection", "close");
+    }
+
+    @Test
+    void stopLetsASlowClientReadTheWholeOfALargeAnswer() throws Exception {
+        replica.gate.moveTo(Sample.block(0, 1, Sample.hash(0), 60, 100_000));
+        Wire slow = replica.connect().send(Wire.request("GET", "/v1/blocks/0/transactions?limit=60"));
+        eventually().until(() -> slow.socket.getInputStream().available() > 0);
+
+        Thread stopping = Thread.startVirtualThread(replica.server::close);
+
+        assertThat(stopping.join(Duration.ofSeconds(4))).isFalse();
+        assertThat(slow.read().json().at("/data/items")).hasSize(60);
+        stopping.join();
+    }
+
+    @Test
+    void serverAtItsConnectionLimitIsNotReady() throws IOException {
+        try (TestServer full = new TestServer(TestServer.limits(2, 1 << 20, Duration.ofMinutes(1)), new JsonRpc())) {
+            Wire checker = full.connect();
+            assertThat(checker.get("/health/ready").status()).isEqualTo(200);
+
+            full.connect().get("/v1/tip");
+
+            assertThat(checker.get("/health/ready").at("/error/code")).isEqualTo("too_many_connections");
+            assertThat(full.get("/health/ready").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void clientsNeverGetTheDescriptorsThatAReplicaNeedsForItself() {
+        assertThat(QueryLimits.DEFAULT.within(1024).connections() * 11 / 10).isBetween(500, 512);
+        assertThat(QueryLimits.DEFAULT.within(1 << 20)).isEqualTo(QueryLimits.DEFAULT);
+    }
+
+    @Test
+    void eventSourceIsRefusedInTheOneWayThatItRetries() throws IOException {
+        replica.gate.mode = ManualGate.Mode.REFUSE;
+
+        Wire browser = replica.connect().send(Wire.request("GET", "/v1/stream", "Accept: text/event-stream"));
+
+        Wire.Response head = browser.readHead();
+        assertThat(head.status()).isEqualTo(200);
+        assertThat(head.headers())
+                .containsEntry("Content-Type", "text/event-stream")
+                .doesNotContainKey("Ledger-Block");
+        assertThat(browser.event()).containsEntry("event", "unavailable").containsEntry("retry", "1000");
+        assertThat(browser.closedByServer()).isTrue();
+    }
+}
