@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.os.SetupException;
 
 /** Follows the operator's list of replicas. A mistake in it never takes replicas away. */
@@ -52,8 +53,7 @@ public final class ListWatch {
     }
 
     private List<Endpoint> read() throws IOException {
-        List<Endpoint> listed =
-                source.read().stream().map(ReplicaUrls::endpoint).toList();
+        List<Endpoint> listed = source.read().stream().map(Hosts::endpoint).toList();
         if (listed.isEmpty()) {
             throw new SetupException("there is no replica to query");
         }

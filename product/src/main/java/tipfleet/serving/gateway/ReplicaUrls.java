@@ -3,45 +3,36 @@ package tipfleet.serving.gateway;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.runtime.os.TextFiles;
 
 /** Lists of replicas, as people write them. */
 public final class ReplicaUrls {
-    private static final int MAX_PORT = 65_535;
-
-    private static final int HTTP_PORT = 80;
-
     private ReplicaUrls() {}
 
     /** Takes {@code http://HOST:PORT}, or just {@code HOST:PORT}. */
     public static URI parse(String text) {
         try {
             var url = new URI((text.contains("://") ? text : "http://" + text).replaceFirst("/$", ""));
-            if (url.getPort() <= MAX_PORT
-                    && url.equals(new URI("http", null, url.getHost(), url.getPort(), null, null, null))) {
+            Hosts.endpoint(url);
+            if (url.toString().equals("http://" + url.getRawAuthority())) {
                 return url;
             }
-        } catch (URISyntaxException e) {
+        } catch (URISyntaxException | IllegalArgumentException e) {
             // Reported below, like any other wrong form.
         }
         throw new IllegalArgumentException("expected http://HOST:PORT");
     }
 
-    public static Endpoint endpoint(URI url) {
-        return Endpoint.parse(url.getHost() + ":" + (url.getPort() < 0 ? HTTP_PORT : url.getPort()));
-    }
-
     /** One URL to a line. Blank lines, and anything after {@code #}, are left out. */
     public static List<URI> read(Path file) throws IOException {
         var urls = new ArrayList<URI>();
-        List<String> lines =
-                Files.readString(file).replaceFirst("^\uFEFF", "").lines().toList();
+        List<String> lines = TextFiles.lines(file);
         for (int i = 0; i < lines.size(); i++) {
             String text = lines.get(i).replaceFirst("#.*", "").strip();
             try {

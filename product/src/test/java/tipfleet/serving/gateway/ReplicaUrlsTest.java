@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Hosts;
 
 class ReplicaUrlsTest {
     @Test
@@ -24,6 +27,15 @@ class ReplicaUrlsTest {
         assertThat(ReplicaUrls.read(file))
                 .map(URI::toString)
                 .containsExactly("http://a:1", "http://b:2", "http://[::1]:3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "ISO-8859-1"})
+    void aListMayHaveDockersNamesAndCommentsInOtherEncodings(String charset, @TempDir Path folder) throws IOException {
+        Path file = Files.writeString(
+                folder.resolve("urls"), "# Z\u00fcrich\nstack_replica.1:7100", Charset.forName(charset));
+
+        assertThat(ReplicaUrls.read(file)).map(Hosts::endpoint).containsExactly(new Endpoint("stack_replica.1", 7100));
     }
 
     @ParameterizedTest
@@ -51,7 +63,7 @@ class ReplicaUrlsTest {
                 continue;
             }
             accepted++;
-            assertThat(url.getHost()).as("%s", text).isNotBlank();
+            assertThat(Hosts.endpoint(url).host()).as("%s", text).isNotBlank();
             assertThat(url.getRawAuthority()).as("what goes in the Host header").matches("[!-~]+");
             assertThat(ReplicaUrls.parse(url.toString())).isEqualTo(url);
         }
