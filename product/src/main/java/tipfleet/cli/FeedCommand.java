@@ -8,7 +8,7 @@ import tipfleet.ingest.feed.FeedNode;
 import tipfleet.ingest.feed.FeedSettings;
 import tipfleet.runtime.os.Lifecycle;
 
-@Command(name = "feed", description = "Run the feed, which takes published blocks and hands them to the replicas.")
+@Command(name = "feed", description = "Run a feed, which takes published blocks and hands them to the replicas.")
 final class FeedCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions node;
@@ -29,7 +29,7 @@ final class FeedCommand implements Callable<Integer> {
         FeedSettings settings =
                 new FeedSettings(node.id(), node.data(), node.port(), coordinators.seats(), maxRequestBytes);
         settings.requireHeap(Runtime.getRuntime().maxMemory());
-        Lifecycle.run(() -> FeedNode.start(settings, node.network()));
+        Lifecycle.run(() -> FeedNode.start(settings, node.network(), node.archive()));
         return 0;
     }
 }

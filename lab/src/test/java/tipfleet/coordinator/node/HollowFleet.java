@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -26,6 +28,7 @@ import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.message.FromFeed;
@@ -61,6 +64,7 @@ final class HollowFleet implements AutoCloseable {
     private final Network network;
     private final EventLoopGroup loops;
     private CoordinatorLinks feed;
+    private final Set<Outbox<FromFeed>> feedLinks = ConcurrentHashMap.newKeySet();
     private volatile Outbox<FromFeed> leaderLink;
     private volatile BlockInfo head;
 
@@ -77,7 +81,8 @@ final class HollowFleet implements AutoCloseable {
         admin = new AdminClient(api, coordinators().stream().map(LocalNode::url).toList());
         loops = Transport.eventLoops("hollow", threads);
         loops.forEach(this::watchLateness);
-        feed = CoordinatorLinks.ofFeed(network, loops.next(), seats, this::toFeed, link -> {});
+        loops.scheduleAtFixedRate(this::heartbeat, 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
+        feed = CoordinatorLinks.ofFeed(network, loops.next(), seats, feedLinks::add, this::toFeed, feedLinks::remove);
     }
 
     static void until(String what, Callable<Boolean> condition) {
@@ -166,7 +171,8 @@ final class HollowFleet implements AutoCloseable {
         Map<String, Endpoint> endpoints = new HashMap<>(seats.endpoints());
         endpoints.put(node.id(), new Endpoint(node.endpoint().host(), deadEnd.getLocalPort() - Ports.internal(0)));
         feed.close();
-        feed = CoordinatorLinks.ofFeed(network, loops.next(), new Seats(endpoints), this::toFeed, link -> {});
+        feed = CoordinatorLinks.ofFeed(
+                network, loops.next(), new Seats(endpoints), feedLinks::add, this::toFeed, feedLinks::remove);
     }
 
     void addReplicas(int count) {
@@ -226,9 +232,15 @@ final class HollowFleet implements AutoCloseable {
                 TimeUnit.NANOSECONDS);
     }
 
+    private void heartbeat() {
+        BlockInfo newest = head;
+        feedLinks.forEach(
+                link -> link.send(new FromFeed.Heartbeat(newest == null ? List.of() : List.of(newest.digest()))));
+    }
+
     private void toFeed(Outbox<FromFeed> link, ToFeed message) {
         if (message instanceof ToFeed.Leading) {
-            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0")));
+            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0"), 1));
             leaderLink = link;
             announcedNanos = System.nanoTime();
             if (head != null) {

@@ -32,6 +32,7 @@ import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.ingest.publish.StreamPublisher;
 import tipfleet.lab.fleet.FreePorts;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Placement;
@@ -44,6 +45,9 @@ import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
 
@@ -59,6 +63,7 @@ class FeedNodeTest {
     private final RandomBlocks blocks = new RandomBlocks(1, 20, 50);
     private final Block first = blocks.block(100, new Hash(9, 9, 9, 9), 5);
     private final FakeCoordinator coordinator = new FakeCoordinator(network);
+    private final FakeObjectStore bucket = new FakeObjectStore();
     private FeedNode feed;
     private Path data;
     private URI url;
@@ -273,10 +278,64 @@ class FeedNodeTest {
         assertRefused(() -> client.publish(withEthereum(old, "{\"other\":1}")), 409, "conflicting_block");
         assertRefused(() -> client.publish(reused), 409, "conflicting_block");
         assertRefused(() -> client.publish(blocks.child(old, 1)), 409, "fork_too_deep");
-        coordinator.replicaKnowsHistory = false;
-        assertThatThrownBy(() -> client.publish(reused)).hasMessageContaining("replicas_away");
 
         assertThat(client.ledger().head()).isEqualTo(head.header());
+    }
+
+    @Test
+    void theArchiveOrAReplicaCatchesAReusedHashAndNewBlocksWaitForNeither() throws Exception {
+        List<Block> served = serve(80);
+        Block head = served.getLast();
+        Block reused =
+                new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
+        await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 80);
+
+        coordinator.replicaKnowsHistory = false;
+        assertRefused(() -> client.publish(reused), 409, "conflicting_block");
+        bucket.setAway(true);
+        coordinator.replicaKnowsHistory = true;
+        assertRefused(() -> client.publish(reused), 409, "conflicting_block");
+        coordinator.replicaKnowsHistory = false;
+
+        assertThat(client.publish(blocks.child(head, 1)).status()).isEqualTo(Receipt.Status.ACCEPTED);
+    }
+
+    @Test
+    void noServedBlockIsDeletedBeforeTheArchiveHasIt() throws Exception {
+        bucket.setAway(true);
+        serve(80);
+        await().during(Duration.ofMillis(500)).atMost(EVENTUALLY).until(() -> files().size() == 80);
+
+        bucket.setAway(false);
+
+        await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 80 && files().size() == FakeCoordinator.FORK_WINDOW);
+    }
+
+    @Test
+    void aBlockThatTheLastReleaseRegisteredCanBePostedAgainAndGetsItsOldFileBack() throws Exception {
+        Block old = blocks.child(first, 5);
+        BlockInfo registered = EncodedBlock.inFormat1(old).info();
+        coordinator.register(registered);
+        await().atMost(EVENTUALLY).until(() -> client.ledger().missing().equals(List.of(old.hash())));
+
+        assertThat(client.publish(old).status()).isEqualTo(Receipt.Status.ACCEPTED);
+
+        assertThat(files())
+                .anyMatch(file -> file.toString().contains(registered.digest().toString()));
+        assertThat(client.ledger().missing()).isEmpty();
+    }
+
+    @Test
+    void aFeedWhoseLeaderFallsSilentStopsTrustingItsChainUntilItSpeaksAgain() throws Exception {
+        URI ready = url.resolve("/health/ready");
+        coordinator.silent = true;
+        await().atMost(EVENTUALLY)
+                .untilAsserted(() -> assertThatThrownBy(() -> api.get(ready, Map.class, EVENTUALLY))
+                        .hasMessageContaining("not ready"));
+
+        coordinator.silent = false;
+
+        assertThat(client.ledger().head()).isEqualTo(first.header());
     }
 
     @Test
@@ -306,8 +365,8 @@ class FeedNodeTest {
     }
 
     @Test
-    void aCoordinatorThatCameBackOnOldDisksIsFollowed() throws Exception {
-        Block lost = goBackBeforeSecondBlock(true);
+    void aLaterGenerationIsFollowedThoughItsChainIsOlder() throws Exception {
+        Block lost = goBackBeforeSecondBlock(3);
 
         await().atMost(EVENTUALLY)
                 .ignoreExceptions()
@@ -320,7 +379,7 @@ class FeedNodeTest {
 
     @Test
     void aDeposedLeadersOlderChainIsNotBelieved() throws Exception {
-        goBackBeforeSecondBlock(false);
+        goBackBeforeSecondBlock(1);
 
         assertThatThrownBy(client::ledger).hasMessageContaining("coordinator_away");
     }
@@ -336,23 +395,29 @@ class FeedNodeTest {
         assertThatThrownBy(() -> api.get(ready, Map.class, EVENTUALLY)).hasMessageContaining("not ready");
     }
 
-    /** Publishes a block in term 2, and returns it once the feed has turned to a leader of term 1 that lacks it. */
-    private Block goBackBeforeSecondBlock(boolean withQuorum) throws Exception {
+    /** Publishes a block in term 2, and returns it once the feed's link leads to a leader of that term, which lacks it. */
+    private Block goBackBeforeSecondBlock(long term) throws Exception {
         Chain old = coordinator.chain();
         Block second = blocks.child(first, 1);
         coordinator.elect();
         client.publish(second);
-        int subscriptions = coordinator.subscriptions();
-        coordinator.hasQuorum = withQuorum;
-        coordinator.goBackTo(1, old);
-        await().atMost(EVENTUALLY).until(() -> coordinator.subscriptions() > subscriptions);
+        int links = coordinator.links();
+        coordinator.goBackTo(term, old);
+        await().atMost(EVENTUALLY).until(() -> coordinator.links() > links);
         return second;
+    }
+
+    private long archivedBlocks() {
+        return bucket.keys().stream().filter(key -> key.startsWith("blocks/")).count();
     }
 
     private void startFeed(String folder) throws IOException {
         int port = FreePorts.findRange(Ports.PER_NODE);
         data = directory.resolve(folder);
-        feed = FeedNode.start(new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES), network);
+        feed = FeedNode.start(
+                new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES),
+                network,
+                Archives.over(bucket));
         url = api.uri(network.advertised(port), "");
         client = new FeedClient(api, url, Duration.ZERO);
         await("the feed has the chain")

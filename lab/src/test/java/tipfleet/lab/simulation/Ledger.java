@@ -34,6 +34,7 @@ final class Ledger {
     private long term;
 
     private Runnable subscribe = () -> {};
+    private Runnable heartbeat = () -> {};
     private Runnable register = () -> {};
 
     Ledger(World world) {
@@ -120,11 +121,21 @@ final class Ledger {
             subscribe = () -> {
                 if (world.feedOutages == 0) {
                     subscribe = () -> {};
-                    FromFeed subscription = new FromFeed.Subscribe(SELF);
+                    FromFeed subscription = new FromFeed.Subscribe(SELF, 1);
                     node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, subscription, node.clock()));
                 }
             };
             subscribe.run();
+            heartbeat = () -> {
+                if (world.feedOutages == 0) {
+                    FromFeed held = new FromFeed.Heartbeat(all.reversed().stream()
+                            .limit(256)
+                            .map(BlockInfo::digest)
+                            .toList());
+                    node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, held, node.clock()));
+                }
+            };
+            heartbeat.run();
             register = () -> {
                 BlockInfo next = unregistered.peek();
                 if (next != null) {
@@ -161,6 +172,7 @@ final class Ledger {
     private void retry() {
         scheduler.after(200 * MILLISECOND, () -> {
             subscribe.run();
+            heartbeat.run();
             register.run();
             retry();
         });

@@ -30,7 +30,11 @@ enum PlantedBug {
     NAMED_TIP_TAKEN_FOR_THE_LAST_CHOICE(
             "P2", replica("Standing", "Confirmed(tips.get(index))", "Confirmed(tips.getLast())")),
     TIP_ANNOUNCED_BEFORE_IT_IS_PROVED(
-            "P2", leader("Coordinator", "log.chain(), served.epoch());", "log.chain(), log.chain().epoch());")),
+            "P2",
+            leader(
+                    "Coordinator",
+                    "subscribe, log.chain(), served.epoch()",
+                    "subscribe, log.chain(), log.chain().epoch()")),
     STEP_BACK_TO_THE_COMMON_ANCESTOR(
             "P2",
             new Edit(

@@ -168,7 +168,7 @@ final class CoordinatorHost implements Replication.Listener {
 
     @Override
     public Reach reach() {
-        return new Reach(audience.size(), traffic.feedLinks.sum() > 0);
+        return new Reach(audience.size(), traffic.hearsFeed());
     }
 
     @Override

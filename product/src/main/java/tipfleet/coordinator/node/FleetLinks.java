@@ -188,18 +188,17 @@ final class FleetLinks {
 
         @Override
         void onOpened(Connection connection) {
-            traffic.feedLinks.increment();
             host.post(now -> coordinator.feedLinkOpened(connection));
         }
 
         @Override
         void onReceived(Connection connection, FromFeed message) {
+            traffic.heardFeed();
             host.post(now -> coordinator.fromFeed(connection, message, now));
         }
 
         @Override
         void onClosed(Connection connection) {
-            traffic.feedLinks.decrement();
             host.post(now -> coordinator.feedLinkClosed(connection));
         }
     }

@@ -69,7 +69,7 @@ final class Rehearsal implements Effects {
         for (int term = 1; term <= TERMS; term++) {
             coordinator.elected(Terms.of(1, term));
             pass(BLOCK_INTERVAL);
-            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed")));
+            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed"), 1));
             LivePeers peers = coordinator.livePeers();
             coordinator.assignSources(Topology.plan(peers.feeds(), peers.replicas(), peers.serving()));
             for (int block = 0; block < BLOCKS_PER_TERM; block++) {

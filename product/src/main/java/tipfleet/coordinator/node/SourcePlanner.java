@@ -8,8 +8,6 @@ import java.util.function.LongSupplier;
 import tipfleet.coordinator.raft.Scheduler;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.leader.Coordinator;
-import tipfleet.protocol.leader.FleetStatus;
-import tipfleet.protocol.leader.FleetStatus.Wait;
 import tipfleet.protocol.leader.LivePeers;
 import tipfleet.protocol.mesh.Topology;
 import tipfleet.runtime.os.Lifecycle;
@@ -23,24 +21,18 @@ final class SourcePlanner {
     /** After a plan, rest this many times as long as it took: a storm in a large fleet then costs a bounded share. */
     private static final int REST_FACTOR = 4;
 
-    /** Longer than a block, or the first of a fork's burst, takes to reach most replicas. */
-    private static final long STUCK_NANOS = MILLISECONDS.toNanos(1_500);
-
     private final Coordinator coordinator;
     private final Scheduler thread;
     private final Executor planning;
     private final LongSupplier links;
     private boolean stale;
     private boolean busy;
-    private int feedTurn;
-    private int stuckChecks;
 
     SourcePlanner(Coordinator coordinator, Scheduler thread, Executor planning, LongSupplier links) {
         this.links = links;
         this.coordinator = coordinator;
         this.thread = thread;
         this.planning = planning;
-        thread.schedule(this::watchSpread, STUCK_NANOS);
     }
 
     void peersChanged() {
@@ -49,23 +41,6 @@ final class SourcePlanner {
             busy = true;
             thread.schedule(this::planIfStale, gatherNanos());
         }
-    }
-
-    /**
-     * Every block enters the fleet through the feed's few sinks. If just those have full disks, or have lost their way to
-     * the feed, no replica gets ahead of another and nobody is benched. So while blocks fail to spread, others get a turn.
-     */
-    private void watchSpread() {
-        FleetStatus.Leading leading = coordinator.status(thread.nanos()).leading();
-        boolean stuck = leading != null
-                && leading.waitingNanos() >= STUCK_NANOS
-                && (leading.waitingFor() == Wait.COPIES || leading.waitingFor() == Wait.MOST_REPLICAS);
-        stuckChecks = stuck ? stuckChecks + 1 : 0;
-        if (stuckChecks > 1) {
-            feedTurn++;
-            peersChanged();
-        }
-        thread.schedule(this::watchSpread, STUCK_NANOS);
     }
 
     /**
@@ -84,9 +59,8 @@ final class SourcePlanner {
         stale = false;
         long startNanos = thread.nanos();
         LivePeers peers = coordinator.livePeers();
-        int turn = feedTurn;
         planning.execute(Lifecycle.orCrash(() -> {
-            Map<String, Sources> plan = Topology.plan(peers.feeds(), peers.replicas(), peers.serving(), turn);
+            Map<String, Sources> plan = Topology.plan(peers.feeds(), peers.replicas(), peers.serving());
             thread.execute(() -> {
                 coordinator.assignSources(plan);
                 long rest = Math.min(REST_FACTOR * (thread.nanos() - startNanos), 25 * GATHER_NANOS);

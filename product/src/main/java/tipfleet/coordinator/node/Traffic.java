@@ -4,18 +4,32 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import tipfleet.protocol.Timing;
 
 /** Counts of a node's work since it started, and when it last heard on each replica's link. Safe for any thread. */
 final class Traffic {
+    /** Two heartbeats and a little. A leader hands over 2 s after that, so the tip stands still for under 3 s. */
+    private static final long FEED_SILENCE = 2 * Timing.RENEWAL_INTERVAL + 50 * Timing.MILLISECOND;
+
     final LongAdder received = new LongAdder();
     final LongAdder sent = new LongAdder();
     final LongAdder openLinks = new LongAdder();
-    final LongAdder feedLinks = new LongAdder();
     final LongAdder polls = new LongAdder();
     final LongAdder rounds = new LongAdder();
     final LongAdder proposals = new LongAdder();
     final LongAdder elections = new LongAdder();
     final Set<AtomicLong> replicasHeardAt = ConcurrentHashMap.newKeySet();
+
+    private volatile long feedSilentAt = System.nanoTime();
+
+    void heardFeed() {
+        feedSilentAt = System.nanoTime() + FEED_SILENCE;
+    }
+
+    /** Feeds send their heartbeats to every node. A link that has been cut takes much longer to close. */
+    boolean hearsFeed() {
+        return System.nanoTime() - feedSilentAt < 0;
+    }
 
     int replicasHeardSince(long nanos) {
         return (int) replicasHeardAt.stream()

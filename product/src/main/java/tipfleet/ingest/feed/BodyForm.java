@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
@@ -14,11 +15,12 @@ import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.blockfile.BinaryBlock;
 import tipfleet.storage.blockjson.BlockJson;
 
-/** The two forms in which a block is posted. The same block in either gives the same block file. */
+/** The forms in which blocks are posted. The same block in any of them gives the same block file. */
 enum BodyForm {
     JSON(1),
     /** An account takes as few as 30 bytes here and 80 in JSON, and as much memory either way. */
-    BINARY(3);
+    BINARY(3),
+    BRANCH(3);
 
     final int weight;
 
@@ -27,13 +29,21 @@ enum BodyForm {
     }
 
     static BodyForm of(@Nullable String contentType) {
-        return contentType != null && contentType.toLowerCase(Locale.ROOT).startsWith(BinaryBlock.MEDIA_TYPE)
-                ? BINARY
-                : JSON;
+        String type = contentType == null ? "" : contentType.toLowerCase(Locale.ROOT);
+        if (type.startsWith(BranchBody.MEDIA_TYPE)) {
+            return BRANCH;
+        }
+        return type.startsWith(BinaryBlock.MEDIA_TYPE) ? BINARY : JSON;
     }
 
-    Block read(InputStream body) throws IOException {
-        return this == JSON ? BlockJson.read(body) : canonical(BinaryBlock.read(body));
+    /** Returns a line of blocks, parents first. */
+    List<Block> read(InputStream body) throws IOException {
+        return switch (this) {
+            case JSON -> List.of(BlockJson.read(body));
+            case BINARY -> List.of(canonical(BinaryBlock.read(body)));
+            case BRANCH ->
+                BranchBody.read(body).stream().map(BodyForm::canonical).toList();
+        };
     }
 
     private static Block canonical(Block block) {

@@ -3,14 +3,13 @@ package tipfleet.ingest.feed;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.CoordinatorLinks;
@@ -22,6 +21,8 @@ import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
 
@@ -34,10 +35,10 @@ public final class FeedNode implements AutoCloseable {
 
     private FeedNode() {}
 
-    public static FeedNode start(FeedSettings settings, Network network) throws IOException {
+    public static FeedNode start(FeedSettings settings, Network network, ObjectStore archive) throws IOException {
         FeedNode node = new FeedNode();
         try {
-            node.open(settings, network);
+            node.open(settings, network, new ArchivedBlocks(archive));
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -50,21 +51,26 @@ public final class FeedNode implements AutoCloseable {
         resources.close();
     }
 
-    private void open(FeedSettings settings, Network network) throws IOException {
+    private void open(FeedSettings settings, Network network, ArchivedBlocks archive) throws IOException {
         DataDirectory data = resources.add(network.openData(settings.data(), "feed"));
         Spool spool = new Spool(data.resolve("blocks"), System::nanoTime);
-        MemoryFile memory = resources.add(new MemoryFile(data));
+        // Release 0.4.0 kept there what it had seen of the chain, which the archive's records have replaced.
+        Files.deleteIfExists(data.resolve("memory"));
         int relayPort = Ports.relay(settings.port());
         Registrar registrar = new Registrar(
-                new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)), memory);
+                new Peer(settings.id(), network.advertised(settings.port()), network.advertised(relayPort)),
+                spool::unserved);
         Relay relay = resources.add(
-                Relay.start(network, relayPort, eventLoop("relay").next(), new Files(memory, spool), metrics));
-        memory.onStored(relay::release);
+                Relay.start(network, relayPort, eventLoop("relay").next(), new SpoolFiles(spool), metrics));
+        EventLoopGroup links = eventLoop("links");
         resources.add(CoordinatorLinks.ofFeed(
-                network, eventLoop("links"), settings.coordinators(), registrar::received, registrar::closed));
-        Intake intake = new Intake(registrar, memory, resources.add(new History(network.apiClient())), spool, relay);
-        sweepEverySecond(registrar, spool);
-        describe(data, registrar, spool);
+                network, links, settings.coordinators(), registrar::opened, registrar::received, registrar::closed));
+        links.scheduleAtFixedRate(
+                Lifecycle.orCrash(registrar::heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
+        OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, registrar::replicas));
+        Intake intake = new Intake(registrar, oldBlocks, spool, relay);
+        SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, archive, registrar::current));
+        describe(data, registrar, spool, archiver);
 
         ApiServer api = resources.add(ApiServer.bind(network, settings.port()));
         api.route(
@@ -75,7 +81,11 @@ public final class FeedNode implements AutoCloseable {
                         "GET",
                         "/v1/ledger",
                         call -> call.respondJson(
-                                200, ChainViews.ledger(registrar.awaitChain(), block -> spool.has(block.digest()))))
+                                200,
+                                ChainViews.ledger(
+                                        registrar.awaitChain(),
+                                        block -> spool.has(block)
+                                                || !registrar.missing().contains(block.hash()))))
                 .monitoring(() -> registrar.current() != null, metrics)
                 .start();
         LOG.info("{} takes blocks on {}", settings.id(), api.endpoint());
@@ -87,15 +97,13 @@ public final class FeedNode implements AutoCloseable {
         return loop;
     }
 
-    private void sweepEverySecond(Registrar registrar, Spool spool) {
-        ScheduledExecutorService sweeper = resources.add(Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("sweeper").daemon().factory()));
-        Runnable sweep = () -> Optional.ofNullable(registrar.current()).ifPresent(spool::sweep);
-        sweeper.scheduleWithFixedDelay(Lifecycle.orCrash(sweep), 1, 1, TimeUnit.SECONDS);
-    }
-
-    private void describe(DataDirectory data, Registrar registrar, Spool spool) {
+    private void describe(DataDirectory data, Registrar registrar, Spool spool, SpoolArchiver archiver) {
         Metrics.diskFree(metrics, data);
+        Metrics.gauge(
+                metrics,
+                "tipfleet_feed_unarchived_blocks",
+                "Served blocks that the feed keeps until the archive has them.",
+                archiver::backlog);
         Metrics.gauge(metrics, "tipfleet_feed_files", "Block files on the feed's disk.", spool::size);
         Metrics.gauge(
                 metrics,
@@ -107,19 +115,15 @@ public final class FeedNode implements AutoCloseable {
     }
 
     /** The spool, as the relay sees it. */
-    private record Files(MemoryFile memory, Spool spool) implements BlockFiles {
+    private record SpoolFiles(Spool spool) implements BlockFiles {
         @Override
         public Optional<Path> find(Hash block) {
-            return digest(block).filter(spool::has).map(spool::path);
+            return spool.find(block).map(spool::path);
         }
 
         @Override
         public void damaged(Hash block) {
-            digest(block).ifPresent(spool::check);
-        }
-
-        private Optional<Hash> digest(Hash block) {
-            return memory.remembered(block).map(BlockInfo::digest);
+            spool.find(block).ifPresent(spool::check);
         }
     }
 }

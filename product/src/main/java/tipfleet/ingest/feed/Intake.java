@@ -1,169 +1,147 @@
 package tipfleet.ingest.feed;
 
 import java.io.IOException;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Placement;
-import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.FromFeed;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.relay.Relay;
 
-/** Takes an encoded block into the fleet: checks it against history, stores it, offers it and registers it. */
+/** Takes posted blocks into the fleet: encodes them, stores them, offers them and registers them. */
 final class Intake {
     private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
 
+    /** @param settled what became of it, if it has settled; the log then has nothing to decide */
+    private record Prepared(EncodedBlock encoded, Receipt.@Nullable Status settled) {
+        BlockInfo info() {
+            return encoded.info();
+        }
+    }
+
     private final Registrar registrar;
-    private final MemoryFile memory;
-    private final History history;
+    private final OldBlocks oldBlocks;
     private final Spool spool;
     private final Relay relay;
 
-    Intake(Registrar registrar, MemoryFile memory, History history, Spool spool, Relay relay) {
+    Intake(Registrar registrar, OldBlocks oldBlocks, Spool spool, Relay relay) {
         this.registrar = registrar;
-        this.memory = memory;
-        this.history = history;
+        this.oldBlocks = oldBlocks;
         this.spool = spool;
         this.relay = relay;
     }
 
-    /** Returns {@code TIP} for a block that was settled before, or throws the {@link ApiException} to answer with. */
-    Receipt.Status accept(EncodedBlock encoded, Placement placement) throws InterruptedException {
-        BlockInfo block = encoded.info();
-        if (isSettled(block, registrar.awaitChain())) {
-            offerAgain(encoded);
-            return Receipt.Status.TIP;
-        }
-        Verdict verdict = storeAndRegister(encoded, placement);
-        if (!accepts(verdict)) {
-            Chain chain = registrar.awaitChain();
-            spool.sweep(chain);
-            throw refusal(verdict, block, chain);
-        }
-        return registrar.awaitChain().findStaged(block.hash()) == null
-                ? Receipt.Status.ACCEPTED
-                : Receipt.Status.STAGED;
-    }
-
-    /** Also refuses a hash that names other content, however old. */
-    private boolean isSettled(BlockInfo block, Chain chain) throws InterruptedException {
-        BlockInfo remembered = chain.known(block.hash());
-        boolean forgetsSome = chain.settledCount() > chain.recentSettled().size();
-        Optional<BlockInfo> earlier = remembered == null && forgetsSome
-                ? history.find(block.hash(), registrar.replicas())
-                : Optional.ofNullable(remembered);
-        if (earlier.isPresent() && !earlier.get().equals(block)) {
-            throw refusal(Verdict.CONFLICTING_BLOCK, block, chain);
-        }
-        // A replica may still have a block that was never served and that the coordinator has dropped. That one hangs
-        // from the tree, as no settled block does, and must be registered again.
-        Chain.Root root = chain.root();
-        boolean hangsFromTree = chain.find(block.parent()) != null
-                || chain.findStaged(block.parent()) != null
-                || chain.findStaged(block.hash()) != null
-                || (root != null && root.hash().equals(block.parent()));
-        return earlier.isPresent() && !hangsFromTree;
-    }
-
-    /** Every replica may have lost a settled block's file. Those that are asking for it get it now. */
-    private void offerAgain(EncodedBlock encoded) {
-        store(encoded);
-        try {
-            offer(encoded, () -> true);
-        } finally {
-            spool.release(encoded.info().digest(), false);
-        }
-    }
-
-    private Verdict storeAndRegister(EncodedBlock encoded, Placement placement) throws InterruptedException {
-        BlockInfo block = encoded.info();
-        boolean had = spool.has(block.digest());
-        store(encoded);
-        boolean mayBeRegistered = true;
-        try {
-            // Replicas ask for the bytes the moment they hear of the block, so the offer comes first.
-            if (!had) {
-                offer(encoded, () -> memory.remembered(block.hash()).isPresent());
+    /**
+     * Stages all but the last of a line of blocks, and places that one as asked. Returns its receipt, or throws the
+     * {@link ApiException} to answer with.
+     */
+    Receipt accept(List<Block> line, Placement placement) throws IOException, InterruptedException {
+        Chain chain = registrar.awaitChain();
+        boolean attached = hangsFromTree(line.getFirst(), chain);
+        List<Prepared> blocks = InParallel.map(line, block -> prepare(block, attached, chain));
+        List<FromFeed.Register> posts = new ArrayList<>();
+        for (Prepared block : blocks) {
+            if (block.settled() == null) {
+                boolean last = block.info().hash().equals(line.getLast().hash());
+                posts.add(new FromFeed.Register(block.info(), last ? placement : placement.forAncestors()));
             }
-            Verdict verdict = registrar.register(block, placement);
-            mayBeRegistered = accepts(verdict);
-            return verdict;
+        }
+        List<Verdict> verdicts = storeAndRegister(blocks, posts);
+        Chain after = registrar.lastKnown();
+        for (int i = 0; i < posts.size(); i++) {
+            if (!accepts(verdicts.get(i))) {
+                spool.sweep(after);
+                throw PostRefusals.of(verdicts.get(i), posts.get(i).block(), after);
+            }
+        }
+        Prepared last = blocks.getLast();
+        Receipt.Status open =
+                after.findStaged(last.info().hash()) == null ? Receipt.Status.ACCEPTED : Receipt.Status.STAGED;
+        return new Receipt(last.info().height(), last.info().hash(), last.settled() == null ? open : last.settled());
+    }
+
+    /** A known block gets the file that it was registered with, in whichever format that was. */
+    private Prepared prepare(Block block, boolean attached, Chain chain) throws InterruptedException {
+        BlockInfo known = chain.known(block.hash());
+        if (known != null) {
+            boolean settled = chain.find(block.hash()) == null && chain.findStaged(block.hash()) == null;
+            return new Prepared(matching(block, known, chain), settled ? ChainViews.fate(block.hash(), chain) : null);
+        } else if (chain.settledCount() == chain.recentSettled().size()) {
+            return new Prepared(EncodedBlock.of(block), null);
+        } else if (!attached && block.height() - 1 <= ChainViews.finalHeight(chain)) {
+            OldBlocks.Stored old = oldBlocks.find(block.hash()).orElse(null);
+            if (old != null) {
+                Receipt.Status fate =
+                        Boolean.TRUE.equals(old.abandoned()) ? Receipt.Status.ABANDONED : Receipt.Status.TIP;
+                return new Prepared(matching(block, old.info(), chain), fate);
+            }
+        }
+        CompletableFuture<List<Hash>> earlierUses = oldBlocks.earlierUses(block.hash());
+        EncodedBlock encoded = EncodedBlock.of(block);
+        List<Hash> digests = earlierUses.join();
+        if (!digests.isEmpty() && !digests.contains(encoded.info().digest())) {
+            throw PostRefusals.of(Verdict.CONFLICTING_BLOCK, encoded.info(), chain);
+        }
+        return new Prepared(encoded, null);
+    }
+
+    private static EncodedBlock matching(Block block, BlockInfo known, Chain chain) {
+        return EncodedBlock.matching(block, known)
+                .orElseThrow(() -> PostRefusals.of(Verdict.CONFLICTING_BLOCK, known, chain));
+    }
+
+    /** No settled block does. */
+    private static boolean hangsFromTree(Block block, Chain chain) {
+        Chain.Root root = chain.root();
+        return chain.find(block.parent()) != null
+                || chain.findStaged(block.parent()) != null
+                || (root != null && root.hash().equals(block.parent()));
+    }
+
+    /** Settled blocks are stored and offered too, since every replica and the archive may have lost them. */
+    private List<Verdict> storeAndRegister(List<Prepared> blocks, List<FromFeed.Register> posts)
+            throws InterruptedException {
+        List<BlockInfo> refused = new ArrayList<>();
+        blocks.forEach(block -> spool.retain(block.info()));
+        try {
+            // Replicas ask for the bytes the moment they hear of a block, so the offer comes first.
+            storeAndOffer(blocks.stream().map(Prepared::encoded).toList());
+            List<Verdict> verdicts = registrar.register(posts);
+            for (int i = 0; i < posts.size(); i++) {
+                if (!accepts(verdicts.get(i))) {
+                    refused.add(posts.get(i).block());
+                }
+            }
+            return verdicts;
         } finally {
-            spool.release(block.digest(), mayBeRegistered);
+            blocks.forEach(block -> spool.release(block.info(), !refused.contains(block.info())));
         }
     }
 
-    private void store(EncodedBlock encoded) {
+    private void storeAndOffer(List<EncodedBlock> blocks) throws InterruptedException {
         try {
-            spool.put(encoded);
+            spool.put(blocks);
+            for (EncodedBlock block : blocks) {
+                relay.seed(block.info(), block.chunks(), spool.path(block.info()));
+            }
         } catch (IOException e) {
-            throw diskFailure(encoded.info(), e);
-        }
-    }
-
-    private void offer(EncodedBlock encoded, BooleanSupplier released) {
-        BlockInfo block = encoded.info();
-        try {
-            relay.seed(block, encoded.chunks(), spool.path(block.digest()), released);
-        } catch (IOException e) {
-            throw diskFailure(block, e);
+            LOG.error("cannot store block {}: {}", blocks.getFirst().info(), e.toString());
+            throw new ApiException(503, "feed_disk", "the feed cannot write to its disk (" + e + "); retry");
         }
     }
 
     private static boolean accepts(Verdict verdict) {
         return verdict == Verdict.REGISTERED || verdict == Verdict.KNOWN;
-    }
-
-    private static ApiException diskFailure(BlockInfo block, IOException cause) {
-        LOG.error("cannot store block {}: {}", block, cause.toString());
-        return new ApiException(503, "feed_disk", "the feed cannot write to its disk (" + cause + "); retry");
-    }
-
-    private static ApiException refusal(Verdict verdict, BlockInfo block, Chain chain) {
-        return switch (verdict) {
-            case REGISTERED, KNOWN -> throw new IllegalArgumentException(verdict + " is no refusal");
-            case WRONG_HEIGHT ->
-                ApiException.badRequest(
-                        "height: " + block.height() + " is not one above the height of the parent, " + block.parent());
-            case UNKNOWN_PARENT ->
-                new ApiException(
-                        409, "unknown_parent", "the parent " + block.parent() + " is not known; publish it first");
-            case CONFLICTING_BLOCK ->
-                new ApiException(
-                        409,
-                        "conflicting_block",
-                        "the hash " + block.hash() + " already names a block with other content");
-            case FORK_TOO_DEEP ->
-                new ApiException(
-                        409,
-                        "fork_too_deep",
-                        "block %s does not descend from the blocks that are final, up to height %d"
-                                .formatted(block, ChainViews.finalHeight(chain)));
-            case WRONG_MARKS ->
-                ApiException.badRequest(
-                        "safe, finalized: neither may be above the block, nor finalized above safe; a mark that is left out is the parent's");
-            case HEAD_MOVED ->
-                new ApiException(
-                        409,
-                        "head_moved",
-                        "the head is not the block that after names; read /v1/ledger, and decide again");
-            case TOO_MANY_STAGED ->
-                new ApiException(
-                        409,
-                        "too_many_staged",
-                        "block %s would make a run of more than %d staged blocks, or one too large for the replicas' disks; post it as the head"
-                                .formatted(block, PostRules.MAX_STAGED_RUN));
-            case TOO_FAR_AHEAD ->
-                new ApiException(
-                        429,
-                        "too_far_ahead",
-                        "block " + block + " is too far ahead of the tip; retry once the tip moves");
-        };
     }
 }

@@ -12,7 +12,6 @@ import tipfleet.protocol.chain.Placement;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
-import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.InvalidBlockException;
 import tipfleet.storage.blockjson.MalformedBlockException;
 
@@ -67,8 +66,7 @@ final class PublishRoute implements ApiServer.Handler {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         try (InputStream body = budget.admit(call.body(), length == null ? 0 : Long.parseLong(length), form.weight)) {
-            EncodedBlock encoded = EncodedBlock.of(form.read(body));
-            return new Receipt(encoded.info().height(), encoded.info().hash(), intake.accept(encoded, placement));
+            return intake.accept(form.read(body), placement);
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));
         }

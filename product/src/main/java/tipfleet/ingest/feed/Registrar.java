@@ -5,20 +5,23 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Peer;
-import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
-import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
@@ -27,10 +30,24 @@ import tipfleet.runtime.net.ApiException;
 /**
  * The feed's end of its links to the coordinator: follows the leader, keeps a copy of the chain, and registers blocks.
  * The links' event loop writes its state and requests wait on it, all under one lock that is never held for I/O.
+ *
+ * <p>The leader answers each heartbeat. The chain is current only while those answers come, so a feed that is cut off,
+ * or that follows a deposed leader, turns unready and sends its publishers elsewhere.
  */
 final class Registrar {
     /** Long enough to sit out an election, so that publishers do not see one. */
     static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
+
+    /** A feed whose name was in use waits this long to ask again, so the other keeps the name through an election. */
+    private static final long NAME_RETRY_NANOS = Timing.SECOND;
+
+    /**
+     * A claim of an earlier term comes from a leader that does not know yet that it is deposed, and has an old chain. It
+     * knows long before this. One that still leads then was restored from an old copy of the archive.
+     */
+    private static final long OLDER_TERM_WAIT_NANOS = 10 * Timing.SECOND;
 
     private static final class Registration {
         final FromFeed.Register post;
@@ -44,41 +61,57 @@ final class Registrar {
     }
 
     private final Peer self;
-    private final MemoryFile memory;
+    private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private final Supplier<List<Hash>> held;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition news = lock.newCondition();
+
+    /** Every open link, with the term in which its node last said that it leads, or 0. */
     private final Map<Outbox<FromFeed>, Long> claimedTerms = new LinkedHashMap<>();
+
     private final List<Registration> pending = new ArrayList<>();
     private @Nullable Outbox<FromFeed> leader;
-    private long chainTerm;
-    private @Nullable BlockInfo challenge;
-
-    /** The last chain heard of, which is old while the coordinator is away. */
-    private Chain chain = Chain.EMPTY;
-
-    /** The chain, while it comes from the node that is believed to lead. */
-    private volatile @Nullable Chain current;
-
+    private boolean subscribed;
+    private boolean copied;
+    private long heardNanos;
+    private long newestTerm;
     private long servedEpoch;
-    private volatile List<Peer> replicas = List.of();
+    private long subscribeFromNanos;
+    private volatile boolean nameInUse;
+    private volatile Chain chain = Chain.EMPTY;
+    private volatile boolean isCurrent;
+    private volatile Sources sources = Sources.NONE;
+    private volatile List<Hash> missing = List.of();
 
-    Registrar(Peer self, MemoryFile memory) {
+    /** @param held gives the digests of the unserved blocks that this feed has */
+    Registrar(Peer self, Supplier<List<Hash>> held) {
         this.self = self;
-        this.memory = memory;
+        this.held = held;
     }
 
+    /** The chain, while it comes from a node that is known to lead. */
     @Nullable
     Chain current() {
-        return current;
+        return isCurrent ? chain : null;
+    }
+
+    /** The last chain heard of, which is old while the coordinator is away. */
+    Chain lastKnown() {
+        return chain;
     }
 
     /** The replicas to ask about blocks that the chain no longer remembers. */
     List<Peer> replicas() {
-        return replicas;
+        return sources.serving();
+    }
+
+    /** The blocks that no live feed had at the last heartbeat. */
+    List<Hash> missing() {
+        return missing;
     }
 
     Chain awaitChain() throws InterruptedException {
-        return orAway(await(PATIENCE, Function.identity()));
+        return orAway(nameInUse ? null : await(PATIENCE, Function.identity()));
     }
 
     /** Like {@link #await}, but the chain's tip is only chosen, so this goes on to wait until that one is served. */
@@ -91,19 +124,19 @@ final class Registrar {
         return chosen == null ? null : await(PATIENCE, _ -> servedEpoch >= chosen.epoch() ? chosen.answer() : null);
     }
 
-    /** Returns the committed verdict. If this throws, the block may or may not be registered. */
-    Verdict register(BlockInfo block, Placement placement) throws InterruptedException {
-        Registration registration = new Registration(new FromFeed.Register(block, placement));
+    /** Returns the committed verdicts, in order. If this throws, the blocks may or may not be registered. */
+    List<Verdict> register(List<FromFeed.Register> posts) throws InterruptedException {
+        List<Registration> own = posts.stream().map(Registration::new).toList();
         locked(() -> {
-            pending.add(registration);
-            if (leader != null) {
-                leader.send(registration.post);
+            pending.addAll(own);
+            if (leader != null && subscribed) {
+                posts.forEach(leader::send);
             }
         });
         try {
-            return orAway(await(PATIENCE, _ -> registration.verdict));
+            return orAway(await(PATIENCE, _ -> verdicts(own)));
         } finally {
-            locked(() -> pending.remove(registration));
+            locked(() -> pending.removeAll(own));
         }
     }
 
@@ -113,7 +146,7 @@ final class Registrar {
         lock.lock();
         try {
             while (true) {
-                T answer = current == null ? null : question.apply(chain);
+                T answer = isCurrent ? question.apply(chain) : null;
                 if (answer != null || !news.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
                     return answer;
                 }
@@ -121,6 +154,10 @@ final class Registrar {
         } finally {
             lock.unlock();
         }
+    }
+
+    void opened(Outbox<FromFeed> link) {
+        locked(() -> claimedTerms.put(link, 0L));
     }
 
     void received(Outbox<FromFeed> link, ToFeed message) {
@@ -141,6 +178,19 @@ final class Registrar {
         });
     }
 
+    /** Call it every {@link Timing#RENEWAL_INTERVAL}. Followers hear it too, so that one can lead if only they do. */
+    void heartbeat() {
+        locked(() -> {
+            // Listed under the lock, or it could undo what a later registration has told the leader.
+            FromFeed.Heartbeat beat = new FromFeed.Heartbeat(held.get());
+            isCurrent &= System.nanoTime() - heardNanos < Timing.SILENCE;
+            if (leader != null && !subscribed && System.nanoTime() - subscribeFromNanos >= 0) {
+                subscribe(leader);
+            }
+            claimedTerms.keySet().forEach(link -> link.send(beat));
+        });
+    }
+
     private void heed(Outbox<FromFeed> link, ToFeed message) {
         switch (message) {
             case ToFeed.Leading leading -> {
@@ -149,54 +199,47 @@ final class Registrar {
                     follow(link);
                 }
             }
-            case ToFeed.ChainChanged changed -> apply(link, changed);
-            case ToFeed.Judged judged
-            when judged.block().equals(challenge) -> {
-                chainTerm = judged.term();
-                follow(link);
-            }
-            case ToFeed.Judged judged ->
+            case ToFeed.NameInUse _ -> refuseName();
+            case ToFeed.ChainChanged changed -> apply(changed);
+            case ToFeed.Judged judged -> {
+                FromFeed.Register post = new FromFeed.Register(judged.block(), judged.placement());
                 pending.stream()
-                        .filter(registration -> registration.verdict == null
-                                && registration.post.equals(new FromFeed.Register(judged.block(), judged.placement())))
+                        .filter(registration -> registration.verdict == null && registration.post.equals(post))
                         .forEach(registration -> registration.verdict = judged.verdict());
-            case ToFeed.AskPeers peers -> replicas = peers.sources().serving();
+            }
+            case ToFeed.Missing answer -> {
+                missing = answer.blocks();
+                heardNanos = System.nanoTime();
+                isCurrent = copied && chain.version() == answer.chainVersion();
+            }
+            case ToFeed.AskPeers peers -> sources = peers.sources();
         }
     }
 
     /** Events mean something only on top of the sender's own copy. */
-    private void apply(Outbox<FromFeed> link, ToFeed.ChainChanged changed) {
-        ChainUpdate update = changed.update();
-        if (current == null && update instanceof ChainUpdate.Events) {
-            return;
+    private void apply(ToFeed.ChainChanged changed) {
+        copied |= changed.update() instanceof ChainUpdate.Copy;
+        if (copied) {
+            chain = changed.update().applyTo(chain);
+            servedEpoch = changed.servedEpoch();
+            nameInUse = false;
         }
-        if (changed.term() < chainTerm && update.toVersion() < chain.version()) {
-            challenge(link);
-            return;
-        }
-        chainTerm = Math.max(chainTerm, changed.term());
-        Chain updated = update.applyTo(chain);
-        servedEpoch = changed.servedEpoch();
-        chain = updated;
-        memory.saw(updated);
-        current = updated.version() >= update.toVersion() ? updated : null;
     }
 
-    /**
-     * An older chain from an earlier term comes from a leader that does not know that it is deposed, or from coordinators
-     * whose disks have gone back. Only the second can commit. So it is asked to judge a block that nobody has named
-     * before, which is its own parent and therefore always refused.
-     */
-    private void challenge(Outbox<FromFeed> link) {
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        Hash hash = new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
-        challenge = new BlockInfo(new BlockHeader(Long.MAX_VALUE, hash, hash, 0, 0), 0, hash);
-        link.send(new FromFeed.Register(challenge));
+    private void refuseName() {
+        if (!nameInUse) {
+            LOG.error(
+                    "another live feed is named {}, so this one takes no blocks; stop that one, or give another --id",
+                    self.id());
+        }
+        nameInUse = true;
+        follow(leader);
     }
 
     /** Of two links to one leader, the later is alive: the earlier has broken, and not yet timed out. */
     private @Nullable Outbox<FromFeed> newestClaim() {
         return claimedTerms.entrySet().stream()
+                .filter(claim -> claim.getValue() > 0)
                 .reduce((earlier, later) -> later.getValue() >= earlier.getValue() ? later : earlier)
                 .map(Map.Entry::getKey)
                 .orElse(null);
@@ -204,13 +247,33 @@ final class Registrar {
 
     private void follow(@Nullable Outbox<FromFeed> link) {
         leader = link;
-        current = null;
-        challenge = null;
-        if (link != null) {
-
-            link.send(new FromFeed.Subscribe(self));
-            pending.forEach(registration -> link.send(registration.post));
+        subscribed = false;
+        copied = false;
+        isCurrent = false;
+        long term = claimedTerms.getOrDefault(link, newestTerm);
+        long waitNanos = term < newestTerm ? OLDER_TERM_WAIT_NANOS : nameInUse ? NAME_RETRY_NANOS : 0;
+        subscribeFromNanos = System.nanoTime() + waitNanos;
+        if (link != null && waitNanos == 0) {
+            subscribe(link);
         }
+    }
+
+    private void subscribe(Outbox<FromFeed> link) {
+        subscribed = true;
+        newestTerm = claimedTerms.getOrDefault(link, newestTerm);
+        link.send(new FromFeed.Subscribe(self, incarnation));
+        link.send(new FromFeed.Heartbeat(held.get()));
+        pending.stream()
+                .filter(registration -> registration.verdict == null)
+                .forEach(registration -> link.send(registration.post));
+    }
+
+    private static @Nullable List<Verdict> verdicts(List<Registration> registrations) {
+        List<Verdict> verdicts = registrations.stream()
+                .map(registration -> registration.verdict)
+                .filter(Objects::nonNull)
+                .toList();
+        return verdicts.size() == registrations.size() ? verdicts : null;
     }
 
     private void locked(Runnable change) {
@@ -222,9 +285,13 @@ final class Registrar {
         }
     }
 
-    private static <T> T orAway(@Nullable T answer) {
+    private <T> T orAway(@Nullable T answer) {
         if (answer == null) {
-            throw new ApiException(503, "coordinator_away", "the feed cannot reach a coordinator that leads; retry");
+            throw nameInUse
+                    ? new ApiException(
+                            503, "name_in_use", "another live feed is named " + self.id() + "; post to that one")
+                    : new ApiException(
+                            503, "coordinator_away", "the feed cannot reach a coordinator that leads; retry");
         }
         return answer;
     }

@@ -3,12 +3,19 @@ package tipfleet.ingest.feed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,99 +23,158 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
-import tipfleet.storage.blockfile.ChunkDigests;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.blockfile.EncodedBlock;
 
 /**
- * The feed's block files, named by content digest. It holds those of the chain's tree, which is bounded, and those that
- * are being registered. The folder's listing is its only state. Safe for any thread.
+ * The feed's block files, named {@code HASH-DIGEST.block}. The folder's listing is its only state. Safe for any thread.
+ *
+ * <p>A file stays while its block is unsettled. After that it goes only when the archive has it, or with proof that it
+ * was never served: it was refused, or it was seen to leave the chain without settling. So a chain that is old, or a
+ * restart, can cost a needless upload but never a block.
  */
 final class Spool {
     /** A registration whose answer was lost, in an election or with the last process, may still commit. */
     static final Duration DOUBT = Duration.ofSeconds(20);
 
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
-    private static final String SUFFIX = ".block";
+    private static final Pattern NAME = Pattern.compile("(?:(0x[0-9a-f]{64})-)?(0x[0-9a-f]{64})\\.block");
+    private static final long UNSEEN = -1;
 
     private static final class Entry {
         int publishers;
-        long keepUntilNanos;
+        boolean durable;
+        boolean mayBeRegistered;
+        long inDoubtUntilNanos;
+        /** The length of the settled log when the block was last seen unsettled. */
+        long seenAt = UNSEEN;
+
+        boolean served;
+        boolean archived;
     }
 
     private final Path directory;
     private final LongSupplier clock;
-    private final Map<Hash, Entry> entries = new HashMap<>();
+    private final Map<BlockInfo, Entry> entries = new LinkedHashMap<>();
+
+    /** Release 0.4.0 named files by digest alone. They can be read only once a chain gives their blocks' hashes. */
+    private final Map<Hash, Path> unnamed = new HashMap<>();
 
     Spool(Path directory, LongSupplier clock) throws IOException {
         this.directory = DurableFiles.createDirectories(directory);
         this.clock = clock;
         try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.toList()) {
-                String name = file.getFileName().toString();
-                if (name.matches("0x[0-9a-f]{64}\\" + SUFFIX)) {
-                    entry(Hash.parse(name.replace(SUFFIX, ""))).keepUntilNanos += DOUBT.toNanos();
-                } else if (name.endsWith(".tmp")) {
+                Matcher name = NAME.matcher(file.getFileName().toString());
+                if (name.matches() && name.group(1) == null) {
+                    unnamed.put(Hash.parse(name.group(2)), file);
+                } else if (name.matches()) {
+                    adopt(file, Hash.parse(name.group(1)), Hash.parse(name.group(2)));
+                } else if (file.toString().endsWith(".tmp")) {
                     Files.delete(file);
                 }
             }
         }
     }
 
-    Path path(Hash digest) {
-        return directory.resolve(digest + SUFFIX);
+    Path path(BlockInfo block) {
+        return directory.resolve(block.hash() + "-" + block.digest() + ".block");
     }
 
-    boolean has(Hash digest) {
-        return Files.exists(path(digest));
+    synchronized boolean has(BlockInfo block) {
+        Entry entry = entries.get(block);
+        return entry != null && entry.durable;
     }
 
-    /** Stores the file durably, over any earlier copy, and keeps it at least until {@link #release}. */
-    void put(EncodedBlock block) throws IOException {
-        Hash digest = block.info().digest();
-        Path draft = Files.createTempFile(directory, "draft", ".tmp");
+    /** The stored block with that hash. Of two, the later is a conflict that is being refused. */
+    synchronized Optional<BlockInfo> find(Hash hash) {
+        return entries.keySet().stream()
+                .filter(block -> block.hash().equals(hash) && has(block))
+                .findFirst();
+    }
+
+    /** The digests of the files that the tip may still be waiting for. */
+    synchronized List<Hash> unserved() {
+        return entries.entrySet().stream()
+                .filter(named -> named.getValue().durable && !named.getValue().served)
+                .map(named -> named.getKey().digest())
+                .toList();
+    }
+
+    /** Keeps the block's file, if there is or comes to be one, at least until {@link #release}. */
+    synchronized void retain(BlockInfo block) {
+        Entry entry = entry(block);
+        entry.publishers++;
+        entry.seenAt = UNSEEN;
+        // Posting a block again also mends the archive.
+        entry.archived = false;
+    }
+
+    /** Stores the files of retained blocks durably, over any earlier copies. One sync of the folder covers them all. */
+    void put(List<EncodedBlock> blocks) throws IOException, InterruptedException {
+        InParallel.map(blocks, this::write);
+        DurableFiles.sync(directory);
         synchronized (this) {
-            entry(digest).publishers++;
-        }
-        try {
-            block.writeTo(draft);
-            DurableFiles.move(draft, path(digest));
-        } catch (IOException e) {
-            release(digest, false);
-            Files.deleteIfExists(draft);
-            throw e;
+            blocks.forEach(block -> entry(block.info()).durable = true);
         }
     }
 
     /** @param mayBeRegistered false only if the coordinator has refused the block, or never heard of it */
-    synchronized void release(Hash digest, boolean mayBeRegistered) {
-        Entry entry = entry(digest);
+    synchronized void release(BlockInfo block, boolean mayBeRegistered) {
+        Entry entry = entry(block);
         entry.publishers--;
         if (mayBeRegistered) {
-            entry.keepUntilNanos = clock.getAsLong() + DOUBT.toNanos();
+            doubt(entry);
         }
     }
 
-    /** Deletes the files that nobody needs. The chain may be a moment old: what is newer is still in doubt. */
-    synchronized void sweep(Chain chain) {
-        Set<Hash> unsettled = chain.unsettled().stream().map(BlockInfo::digest).collect(Collectors.toSet());
-        long nowNanos = clock.getAsLong();
+    /** Deletes the files that nobody needs, and returns the blocks that the archive should have and may lack. */
+    synchronized List<BlockInfo> sweep(Chain chain) {
+        Set<BlockInfo> unsettled = Set.copyOf(chain.unsettled());
+        Set<BlockInfo> served = chain.served();
+        nameOldFiles(Stream.concat(unsettled.stream(), served.stream()));
+        long rememberedFrom = chain.settledCount() - chain.recentSettled().size();
+        List<BlockInfo> due = new ArrayList<>();
         entries.entrySet().removeIf(named -> {
+            BlockInfo block = named.getKey();
             Entry entry = named.getValue();
-            boolean needed =
-                    unsettled.contains(named.getKey()) || entry.publishers > 0 || nowNanos - entry.keepUntilNanos < 0;
-            return !needed && delete(named.getKey());
+            entry.served |= served.contains(block);
+            if (unsettled.contains(block)) {
+                entry.seenAt = chain.settledCount();
+            }
+            boolean inDoubt =
+                    entry.mayBeRegistered && entry.seenAt == UNSEEN && clock.getAsLong() - entry.inDoubtUntilNanos < 0;
+            boolean needed = unsettled.contains(block) || entry.publishers > 0 || inDoubt;
+            boolean neverServed = !entry.served && (!entry.mayBeRegistered || entry.seenAt >= rememberedFrom);
+            if (!needed && (neverServed || entry.archived || !entry.durable)) {
+                return delete(path(block));
+            } else if (entry.durable && !entry.archived && (entry.served || !needed)) {
+                due.add(block);
+            }
+            return false;
         });
+        return due;
     }
 
-    /** Deletes a file that no longer matches its name, so that publishers learn that it is missing. */
-    void check(Hash digest) {
+    synchronized void archived(BlockInfo block) {
+        Entry entry = entries.get(block);
+        if (entry != null) {
+            entry.archived = true;
+        }
+    }
+
+    /** Drops a file that is gone or no longer matches its name, so that publishers learn that it is missing. */
+    void check(BlockInfo block) {
         try {
-            if (!ChunkDigests.of(path(digest)).root().equals(digest)) {
-                LOG.warn("{} is damaged; publishing its block again restores it", path(digest));
-                delete(digest);
-            }
+            BlockFile.verify(path(block), block);
         } catch (IOException e) {
-            LOG.warn("cannot check {}: {}", path(digest), e.toString());
+            if (e instanceof DamagedFileException || Files.notExists(path(block))) {
+                LOG.warn("{} is damaged; publishing its block again restores it", path(block));
+                drop(block);
+            } else {
+                LOG.warn("cannot check {}: {}", path(block), e.toString());
+            }
         }
     }
 
@@ -116,21 +182,70 @@ final class Spool {
         return entries.size();
     }
 
-    private boolean delete(Hash digest) {
+    private Path write(EncodedBlock block) throws IOException {
+        Path draft = Files.createTempFile(directory, "draft", ".tmp");
         try {
-            Files.deleteIfExists(path(digest));
-            return true;
+            block.writeTo(draft);
+            DurableFiles.sync(draft);
+            return Files.move(draft, path(block.info()), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            LOG.warn("cannot delete {}: {}", path(digest), e.toString());
-            return false;
+            Files.deleteIfExists(draft);
+            throw e;
         }
     }
 
-    private Entry entry(Hash digest) {
-        return entries.computeIfAbsent(digest, _ -> {
-            Entry entry = new Entry();
-            entry.keepUntilNanos = clock.getAsLong();
-            return entry;
+    private synchronized void drop(BlockInfo block) {
+        Entry entry = entries.get(block);
+        if (entry != null && entry.publishers == 0) {
+            entry.durable = false;
+            delete(path(block));
+        }
+    }
+
+    private void adopt(Path file, Hash hash, Hash digest) throws IOException {
+        try {
+            found(BlockFile.describe(file, hash, digest));
+        } catch (DamagedFileException e) {
+            LOG.warn("{} is damaged; publishing its block again restores it", file);
+            Files.delete(file);
+        }
+    }
+
+    /** Those that the first chain does not know had settled, and 0.4.0 left settled blocks to the replicas. */
+    private void nameOldFiles(Stream<BlockInfo> known) {
+        known.filter(block -> unnamed.containsKey(block.digest())).forEach(block -> {
+            try {
+                DurableFiles.move(Objects.requireNonNull(unnamed.remove(block.digest())), path(block));
+                found(block);
+            } catch (IOException e) {
+                LOG.warn("cannot rename the file of block {}: {}", block, e.toString());
+            }
         });
+        unnamed.values().removeIf(Spool::delete);
+    }
+
+    private void found(BlockInfo block) {
+        Entry entry = entry(block);
+        entry.durable = true;
+        doubt(entry);
+    }
+
+    private Entry entry(BlockInfo block) {
+        return entries.computeIfAbsent(block, _ -> new Entry());
+    }
+
+    private void doubt(Entry entry) {
+        entry.mayBeRegistered = true;
+        entry.inDoubtUntilNanos = clock.getAsLong() + DOUBT.toNanos();
+    }
+
+    private static boolean delete(Path file) {
+        try {
+            Files.deleteIfExists(file);
+            return true;
+        } catch (IOException e) {
+            LOG.warn("cannot delete {}: {}", file, e.toString());
+            return false;
+        }
     }
 }

@@ -2,7 +2,6 @@ package tipfleet.ingest.publish;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Hash;
 
@@ -26,17 +25,17 @@ public final class BranchPoster {
         after = last.after();
     }
 
-    /** Stages a piece that is not the last. The ledger's safe and finalized marks come only with the last. */
+    /** Stages a piece that is not the last. */
     public Receipt add(Piece piece) throws IOException, InterruptedException {
-        Finality marks = new Finality(null, null, last.finality().stateFrom());
         try {
-            return piece.post(Placement.STAGED.with(marks));
+            return piece.post(last.forAncestors());
         } catch (RefusedException e) {
             if (last.staged() || !e.code().equals("too_many_staged")) {
                 throw e;
             }
         }
-        Receipt head = piece.post(new Placement(false, after, marks));
+        Receipt head =
+                piece.post(new Placement(false, after, last.forAncestors().finality()));
         after = after == null ? null : head.hash();
         return head;
     }

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiClient;
@@ -70,6 +71,16 @@ public final class FeedClient {
      * @param last how to place the last block. Its {@code after} is the head that the whole branch replaces
      */
     public Receipt publishBranch(List<Block> branch, Placement last) throws IOException, InterruptedException {
+        Optional<byte[]> packed = BranchBody.pack(branch);
+        if (packed.isPresent()) {
+            try {
+                return post(packed.get(), BranchBody.MEDIA_TYPE, new PostQuery(last, false));
+            } catch (RefusedException e) {
+                if (!e.code().equals("too_many_staged") && !e.code().equals("too_large")) {
+                    throw e;
+                }
+            }
+        }
         BranchPoster poster = new BranchPoster(last);
         for (Block block : branch.subList(0, branch.size() - 1)) {
             poster.add(placement -> publish(block, placement));

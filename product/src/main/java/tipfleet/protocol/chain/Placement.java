@@ -18,6 +18,11 @@ public record Placement(boolean staged, @Nullable Hash after, Finality finality)
         return new Placement(staged, head, finality);
     }
 
+    /** How to post the blocks below this one, when a branch is posted whole. Safe and finalized come only with the last. */
+    public Placement forAncestors() {
+        return STAGED.with(new Finality(null, null, finality.stateFrom()));
+    }
+
     public Placement with(Finality marks) {
         return new Placement(staged, after, marks);
     }

@@ -6,6 +6,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
@@ -162,12 +164,13 @@ public final class Coordinator {
 
         switch (message) {
             case FromFeed.Subscribe subscribe ->
-                feeds.subscribe(leader.term(), link, subscribe.feed(), log.chain(), served.epoch());
-            case FromFeed.Register register ->
+                feeds.subscribe(leader.term(), link, subscribe, log.chain(), served.epoch(), now);
+            case FromFeed.Heartbeat heartbeat -> feeds.heartbeat(leader.term(), link, heartbeat, log.chain(), now);
+            case FromFeed.Register(BlockInfo block, Placement placement) -> {
+                feeds.registering(link, block, now);
                 effects.propose(
-                        leader.term(),
-                        new Command.RegisterBlock(
-                                register.block(), register.placement(), policy.maxAhead(), Long.MAX_VALUE));
+                        leader.term(), new Command.RegisterBlock(block, placement, policy.maxAhead(), Long.MAX_VALUE));
+            }
         }
         leader.advance(now);
     }

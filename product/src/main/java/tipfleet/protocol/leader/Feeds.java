@@ -1,28 +1,53 @@
 package tipfleet.protocol.leader;
 
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
+import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
 
-/** The links to the feed. There is one, except for a moment after the feed restarts. */
+/**
+ * The leader's links to the feeds, and what each feed holds. A feed is live while its messages come. The link of one
+ * whose machine lost power can look open for a long time.
+ */
 final class Feeds {
+    private static final class Subscriber {
+        final Peer peer;
+        final long incarnation;
+        final Set<Hash> digests = new HashSet<>();
+        long silentAt;
+        boolean live;
+
+        @Nullable
+        Sources sources;
+
+        Subscriber(FromFeed.Subscribe subscription) {
+            peer = subscription.feed();
+            incarnation = subscription.incarnation();
+        }
+    }
+
     private final Effects effects;
     private final Set<Outbox<ToFeed>> links = new LinkedHashSet<>();
-    private final Map<Outbox<ToFeed>, Peer> subscribers = new LinkedHashMap<>();
-    private final Map<Outbox<ToFeed>, Sources> assigned = new HashMap<>();
+    private final Map<Outbox<ToFeed>, Subscriber> subscribers = new LinkedHashMap<>();
 
     Feeds(Effects effects) {
         this.effects = effects;
@@ -34,7 +59,6 @@ final class Feeds {
 
     void closed(Outbox<ToFeed> link) {
         links.remove(link);
-        assigned.remove(link);
         if (subscribers.remove(link) != null) {
             effects.peersChanged();
         }
@@ -44,24 +68,66 @@ final class Feeds {
         links.forEach(link -> link.send(new ToFeed.Leading(term)));
     }
 
-    void subscribe(long term, Outbox<ToFeed> link, Peer feed, Chain chain, long servedEpoch) {
-        // The link of a feed whose machine lost power can look open for a long time.
-        subscribers.values().removeIf(old -> old.id().equals(feed.id()));
+    /** A name stays with the process that has it for as long as that one is live. */
+    void subscribe(
+            long term, Outbox<ToFeed> link, FromFeed.Subscribe subscription, Chain chain, long servedEpoch, long now) {
+        for (Map.Entry<Outbox<ToFeed>, Subscriber> other : List.copyOf(subscribers.entrySet())) {
+            Subscriber holder = other.getValue();
+            if (!holder.peer.id().equals(subscription.feed().id())) {
+                continue;
+            }
+            boolean twin = holder.incarnation != subscription.incarnation();
+            if (twin && now < holder.silentAt) {
+                link.send(new ToFeed.NameInUse(term));
+                return;
+            } else if (twin) {
+                other.getKey().send(new ToFeed.NameInUse(term));
+            }
+            subscribers.remove(other.getKey());
+        }
+        Subscriber feed = new Subscriber(subscription);
         subscribers.put(link, feed);
-        assigned.remove(link);
+        heard(feed, now);
         link.send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), servedEpoch));
-        effects.peersChanged();
+    }
+
+    void heartbeat(long term, Outbox<ToFeed> link, FromFeed.Heartbeat heartbeat, Chain chain, long now) {
+        Subscriber feed = subscribers.get(link);
+        if (feed != null) {
+            heard(feed, now);
+            feed.digests.clear();
+            feed.digests.addAll(heartbeat.digests());
+            link.send(new ToFeed.Missing(term, chain.version(), missing(chain)));
+        }
+    }
+
+    /** A feed has stored a block before it asks to register it. */
+    void registering(Outbox<ToFeed> link, BlockInfo block, long now) {
+        Subscriber feed = subscribers.get(link);
+        if (feed != null) {
+            heard(feed, now);
+            feed.digests.add(block.digest());
+        }
+    }
+
+    /** Stops counting the silent. */
+    void advance(long now) {
+        for (Subscriber feed : subscribers.values()) {
+            if (feed.live && now >= feed.silentAt) {
+                feed.live = false;
+                effects.peersChanged();
+            }
+        }
     }
 
     void unsubscribeAll() {
         subscribers.clear();
-        assigned.clear();
     }
 
     void committed(long term, Command command, Outcome outcome, Chain chain, long servedEpoch) {
         if (outcome instanceof Outcome.ChainAdvanced advanced) {
             ChainUpdate update = new ChainUpdate.Events(chain.version() - 1, List.of(advanced.event()));
-            subscribers.keySet().forEach(link -> link.send(new ToFeed.ChainChanged(term, update, servedEpoch)));
+            sendToAll(new ToFeed.ChainChanged(term, update, servedEpoch));
         }
         if (command instanceof Command.RegisterBlock register) {
             Verdict verdict = outcome instanceof Outcome.NotRegistered refused ? refused.verdict() : Verdict.REGISTERED;
@@ -70,25 +136,55 @@ final class Feeds {
     }
 
     void served(long term, Chain chain, long servedEpoch) {
-        ToFeed news = new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of()), servedEpoch);
-        subscribers.keySet().forEach(link -> link.send(news));
+        sendToAll(new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of()), servedEpoch));
     }
 
-    /** The durable copies of an unsettled block outside the replicas. */
-    int copiesOf(Hash block) {
-        return subscribers.size();
+    /** How many live feeds have the file of a block that has not been served. */
+    int copiesOf(BlockInfo block) {
+        int copies = 0;
+        for (Subscriber feed : subscribers.values()) {
+            copies += feed.live && feed.digests.contains(block.digest()) ? 1 : 0;
+        }
+        return copies;
     }
 
+    /** The live feeds. */
     List<Peer> peers() {
-        return List.copyOf(subscribers.values());
+        return subscribers.values().stream()
+                .filter(feed -> feed.live)
+                .map(feed -> feed.peer)
+                .toList();
     }
 
     void assignSources(long term, Map<String, Sources> plan) {
         subscribers.forEach((link, feed) -> {
-            Sources sources = plan.get(feed.id());
-            if (sources != null && !sources.equals(assigned.put(link, sources))) {
+            Sources sources = plan.get(feed.peer.id());
+            if (sources != null && !sources.equals(feed.sources)) {
+                feed.sources = sources;
                 link.send(new ToFeed.AskPeers(term, sources));
             }
         });
+    }
+
+    /** Replicas may have some of these already. Then posting them again is only a waste, and ends with the next tip. */
+    private List<Hash> missing(Chain chain) {
+        Stream<BlockInfo> backlog =
+                chain.headBranch().stream().filter(entry -> !entry.served()).map(Registered::block);
+        return Stream.concat(backlog, chain.staged().stream().map(Staged::block))
+                .filter(block -> copiesOf(block) == 0)
+                .map(BlockInfo::hash)
+                .toList();
+    }
+
+    private void heard(Subscriber feed, long now) {
+        feed.silentAt = now + Timing.SILENCE;
+        if (!feed.live) {
+            feed.live = true;
+            effects.peersChanged();
+        }
+    }
+
+    private void sendToAll(ToFeed message) {
+        subscribers.keySet().forEach(link -> link.send(message));
     }
 }

@@ -22,6 +22,7 @@ final class Leader {
     private final Replay log;
     private final Effects effects;
     private final RosterLog rosterLog;
+    private final Feeds feeds;
     private final Fleet fleet;
     private final Stragglers stragglers;
     private final Grants grants;
@@ -34,6 +35,7 @@ final class Leader {
         this.log = log;
         this.effects = effects;
         rosterLog = new RosterLog(term, log.state().roster(), effects, now);
+        this.feeds = feeds;
         fleet = new Fleet(now, new Census(policy, log, feeds), log, rosterLog, standstill, effects);
         stragglers = new Stragglers(policy, log, fleet, standstill);
         grants = new Grants(term, log, served, effects);
@@ -93,6 +95,7 @@ final class Leader {
     }
 
     void advance(long now) {
+        feeds.advance(now);
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         Registered next = tipChange.isIdle() ? nextTip() : null;

@@ -32,27 +32,16 @@ public final class Topology {
     /**
      * Returns the sources of every replica and feed, by id.
      *
-     * @param feeds the live feeds: one, or none
+     * @param feeds the live feeds
      * @param replicas the live replicas, in any state and order
      * @param serving the ids of those that serve
      */
     public static Map<String, Sources> plan(Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving) {
-        return plan(feeds, replicas, serving, 0);
-    }
-
-    /** Like that plan, but each {@code feedTurn} draws the feed's sinks afresh. No other edge depends on it. */
-    public static Map<String, Sources> plan(
-            Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving, int feedTurn) {
-        return plan(feeds, replicas, serving, feedTurn, RINGS, FEED_SINKS);
+        return plan(feeds, replicas, serving, RINGS, FEED_SINKS);
     }
 
     public static Map<String, Sources> plan(
-            Collection<Peer> feeds,
-            Collection<Peer> replicas,
-            Set<String> serving,
-            int feedTurn,
-            int rings,
-            int feedSinks) {
+            Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving, int rings, int feedSinks) {
         Predicate<Peer> serves = peer -> serving.contains(peer.id());
         Map<String, List<Peer>> relays = new LinkedHashMap<>();
         Map<String, List<Peer>> servers = new LinkedHashMap<>();
@@ -64,7 +53,7 @@ public final class Topology {
             }
         }
         // A replica that is far behind does not fetch new blocks, so it would pass none on.
-        List<Peer> nearFeed = ring(replicas, rings + feedTurn).stream()
+        List<Peer> nearFeed = ring(replicas, rings).stream()
                 .sorted(Comparator.comparing(serves.negate()::test))
                 .limit(feedSinks)
                 .toList();
@@ -76,7 +65,7 @@ public final class Topology {
             if (nearFeed.stream().anyMatch(peer -> peer.id().equals(id))) {
                 peers.addAll(feeds);
             }
-            plan.put(id, new Sources(peers, old));
+            plan.put(id, new Sources(peers, old, List.copyOf(feeds)));
         });
         for (Peer feed : feeds) {
             plan.put(feed.id(), new Sources(List.of(), nearFeed));

@@ -1,15 +1,22 @@
 package tipfleet.protocol.message;
 
+import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Hash;
 
-/** From the feed to the coordinator node that last said that it leads. Other nodes ignore these. */
+/** From a feed to the coordinator node that last said that it leads. Other nodes only note that they hear the feed. */
 public sealed interface FromFeed {
     /**
      * The answer to {@link ToFeed.Leading}. The leader sends a copy of the chain, and then each event.
+     *
+     * @param incarnation drawn by each process, to tell two feeds with one name apart
      */
-    record Subscribe(Peer feed) implements FromFeed {}
+    record Subscribe(Peer feed, long incarnation) implements FromFeed {}
+
+    /** Keeps the feed live. The digests are those of its files whose blocks have not been served. */
+    record Heartbeat(List<Hash> digests) implements FromFeed {}
 
     /** Safe to repeat. It goes unanswered if the leader changes. */
     record Register(BlockInfo block, Placement placement) implements FromFeed {

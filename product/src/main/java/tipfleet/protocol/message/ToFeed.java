@@ -1,10 +1,12 @@
 package tipfleet.protocol.message;
 
+import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
 
 /** From the leader to the feed, in order on one link. The feed heeds the highest term. */
 public sealed interface ToFeed {
@@ -18,6 +20,12 @@ public sealed interface ToFeed {
 
     /** The committed outcome of a registration. It follows the update that it caused. */
     record Judged(long term, BlockInfo block, Placement placement, Verdict verdict) implements ToFeed {}
+
+    /** The answer to a heartbeat: the blocks that are staged or that the tip still needs, and that no live feed has. */
+    record Missing(long term, long chainVersion, List<Hash> blocks) implements ToFeed {}
+
+    /** Another live process has this feed's name, so this one is not subscribed. */
+    record NameInUse(long term) implements ToFeed {}
 
     record AskPeers(long term, Sources sources) implements ToFeed {}
 }

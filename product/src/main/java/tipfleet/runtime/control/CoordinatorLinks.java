@@ -46,10 +46,11 @@ public final class CoordinatorLinks implements AutoCloseable {
             EventLoopGroup loops,
             Seats seats,
             Service<U, D> service,
+            Consumer<Outbox<U>> onOpened,
             BiConsumer<Outbox<U>, M> receiver,
             Consumer<Outbox<U>> onClosed) {
         book = new AddressBook(seats);
-        LinkHandler<D, U> handler = new Receiver<>(receiver, onClosed);
+        LinkHandler<D, U> handler = new Receiver<>(onOpened, receiver, onClosed);
         dialers = new SeatDialers(
                 book, book.seats(), (seat, node) -> network.dial(loops, Ports.internal(node), service, handler));
         dialers.refresh();
@@ -57,16 +58,17 @@ public final class CoordinatorLinks implements AutoCloseable {
 
     public static CoordinatorLinks ofReplica(
             Network network, EventLoopGroup loops, Seats seats, BiConsumer<Outbox<ToCoordinator>, ToReplica> receiver) {
-        return new CoordinatorLinks(network, loops, seats, REPLICA_SERVICE, receiver, outbox -> {});
+        return new CoordinatorLinks(network, loops, seats, REPLICA_SERVICE, outbox -> {}, receiver, outbox -> {});
     }
 
     public static CoordinatorLinks ofFeed(
             Network network,
             EventLoopGroup loops,
             Seats seats,
+            Consumer<Outbox<FromFeed>> onOpened,
             BiConsumer<Outbox<FromFeed>, ToFeed> receiver,
             Consumer<Outbox<FromFeed>> onClosed) {
-        return new CoordinatorLinks(network, loops, seats, FEED_SERVICE, receiver, onClosed);
+        return new CoordinatorLinks(network, loops, seats, FEED_SERVICE, onOpened, receiver, onClosed);
     }
 
     @Override
@@ -76,9 +78,11 @@ public final class CoordinatorLinks implements AutoCloseable {
 
     private final class Receiver<U, M, D extends Downlink<M>> implements LinkHandler<D, U> {
         private final BiConsumer<Outbox<U>, M> receiver;
+        private final Consumer<Outbox<U>> onOpened;
         private final Consumer<Outbox<U>> onClosed;
 
-        Receiver(BiConsumer<Outbox<U>, M> receiver, Consumer<Outbox<U>> onClosed) {
+        Receiver(Consumer<Outbox<U>> onOpened, BiConsumer<Outbox<U>, M> receiver, Consumer<Outbox<U>> onClosed) {
+            this.onOpened = onOpened;
             this.onClosed = onClosed;
             this.receiver = receiver;
         }
@@ -94,7 +98,9 @@ public final class CoordinatorLinks implements AutoCloseable {
         }
 
         @Override
-        public void opened(Link<U> link) {}
+        public void opened(Link<U> link) {
+            onOpened.accept(new Uplink<>(link));
+        }
 
         @Override
         public void closed(Link<U> link) {

@@ -25,7 +25,7 @@ public final class RosterLinks implements AutoCloseable {
 
     private RosterLinks(Network network, EventLoop loop, Seats seats, Consumer<Roster> listener) {
         this.listener = listener;
-        this.links = new CoordinatorLinks(network, loop, seats, SERVICE, this::updated, copies::remove);
+        this.links = new CoordinatorLinks(network, loop, seats, SERVICE, link -> {}, this::updated, copies::remove);
     }
 
     /** The listener runs on the loop with each new roster, and must not block. The last one stands during an outage. */

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -17,12 +18,15 @@ import tipfleet.storage.blockfile.ChunkDigests;
 
 /** One authenticated connection between a sink and a source, from either end. It lives on the relay's event loop. */
 final class Connection extends ChannelInboundHandlerAdapter {
-    static final String SERVICE = "relay/1";
+    static final String SERVICE = "relay/2";
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int PING_SECONDS = 1;
 
-    /** After a partition, a new connection works at once, while TCP's retries on the old one are seconds apart. */
+    /**
+     * The longest wait for a whole frame, however many bytes trickle in. After a partition, a new connection works at
+     * once, while TCP's retries on the old one are seconds apart.
+     */
     private static final int SILENCE_SECONDS = 4;
 
     /** Chunks wait in their files, so only small messages count, and only a peer that never reads gets near this. */
@@ -52,8 +56,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         new Cork(),
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
-                        new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0),
                         new MessageDecoder(),
+                        new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0),
                         new MessageEncoder(),
                         connection);
         return connection;
@@ -114,6 +118,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof CorruptedFrameException) {
+            reject(String.valueOf(cause.getMessage()));
+            return;
+        }
         LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
                 .setCause(cause)
                 .log("closing the relay connection with {}", this);

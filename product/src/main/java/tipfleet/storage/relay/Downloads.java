@@ -29,6 +29,9 @@ final class Downloads implements Connection.Handler {
     /** An old block is asked of one source, since each would hash the whole file, and of one more after each wait. */
     private static final Duration NEXT_SOURCE_AFTER = Duration.ofMillis(250);
 
+    /** Longer than a block's first chunks take to cross a fleet, since the whole fleet may then dial the feeds. */
+    private static final Duration ASK_FEEDS_AFTER = Duration.ofMillis(600);
+
     private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
 
     private final Loop loop;
@@ -40,6 +43,7 @@ final class Downloads implements Connection.Handler {
     private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom(), headroom);
     private final Map<Hash, Download> downloads = new LinkedHashMap<>();
     private final Runnable requestSoon;
+    private long liveChunkNanos = System.nanoTime();
     private boolean ticking;
     private boolean closed;
 
@@ -197,9 +201,21 @@ final class Downloads implements Connection.Handler {
             return;
         }
         nextSource(download).ifPresent(source -> ask(download, source));
+        if (download.urgency == Urgency.LIVE && isStarved(download)) {
+            // Every block enters the fleet through a few replicas. Just those may have lost their way to the feed.
+            links.feeds().stream()
+                    .filter(feed -> !download.asked.contains(feed))
+                    .forEach(feed -> ask(download, feed));
+        }
         if (quietNanos > ASK_AGAIN_AFTER.toNanos() && !scheduler.isOnOffer(download.block.digest())) {
             List.copyOf(download.asked).forEach(source -> ask(download, source));
         }
+    }
+
+    private boolean isStarved(Download download) {
+        long nowNanos = System.nanoTime();
+        return Math.min(nowNanos - download.startNanos, nowNanos - liveChunkNanos) > ASK_FEEDS_AFTER.toNanos()
+                && !scheduler.isOnOffer(download.block.digest());
     }
 
     private void request() {
@@ -236,6 +252,7 @@ final class Downloads implements Connection.Handler {
         try {
             download.write(chunk.chunk(), bytes);
             download.newsNanos = System.nanoTime();
+            liveChunkNanos = download.urgency == Urgency.LIVE ? download.newsNanos : liveChunkNanos;
             scheduler.held(share.digest, chunk.chunk());
             uploads.gained(share, chunk.chunk());
         } catch (IOException e) {

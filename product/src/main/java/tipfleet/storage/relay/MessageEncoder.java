@@ -14,7 +14,7 @@ final class MessageEncoder extends MessageToMessageEncoder<Message> {
 
     @Override
     protected void encode(ChannelHandlerContext context, Message message, List<Object> out) {
-        ByteBuf frame = context.alloc().ioBuffer().writeInt(0);
+        ByteBuf frame = context.alloc().ioBuffer().writeZero(MessageDecoder.HEADER_BYTES);
         out.add(frame);
         long trailingBytes = 0;
         switch (message) {
@@ -44,7 +44,15 @@ final class MessageEncoder extends MessageToMessageEncoder<Message> {
             }
             case Message.ChunkIn _ -> throw new IllegalArgumentException("chunks are sent from files");
         }
-        frame.setInt(0, Math.toIntExact(frame.readableBytes() - Integer.BYTES + trailingBytes));
+        seal(frame, trailingBytes);
+    }
+
+    /** Fills in the header of a frame whose fields have been written. */
+    static ByteBuf seal(ByteBuf frame, long trailingBytes) {
+        ByteBuf fields = frame.slice().skipBytes(MessageDecoder.HEADER_BYTES);
+        frame.setInt(0, Math.toIntExact(fields.readableBytes() + trailingBytes));
+        frame.setInt(Integer.BYTES, MessageDecoder.check(frame, 0, Integer.BYTES));
+        return frame.setInt(2 * Integer.BYTES, MessageDecoder.fieldsCheck(fields));
     }
 
     private static ByteBuf begin(ByteBuf frame, int type, Hash digest) {

@@ -5,7 +5,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
@@ -68,24 +67,15 @@ public final class Relay implements AutoCloseable {
         return fetch(block, staging, Urgency.CATCH_UP);
     }
 
-    /**
-     * Starts spreading a new block from the only node that has it. The caller vouches for the file and its digests.
-     * Sinks wait until {@code released}, which must not block. Call {@link #release} when it changes.
-     */
-    public void seed(BlockInfo block, ChunkDigests manifest, Path file, BooleanSupplier released) throws IOException {
+    /** Starts spreading a new block from the only node that has it. The caller vouches for the file and its digests. */
+    public void seed(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
         Share share = ShareOpener.openWhole(block.hash(), manifest, file);
-        share.released = released;
         share.pinned = true;
         share.offers.startRationing();
         loop.execute(() -> {
             uploads.share(share);
             uploads.unpinSoon(share);
         });
-    }
-
-    /** Offers the seeds that have been released since. */
-    public void release() {
-        loop.execute(uploads::announce);
     }
 
     /** Cancels every fetch. Must not be called on the event loop. */

@@ -1,6 +1,5 @@
 package tipfleet.storage.relay;
 
-import java.util.function.BooleanSupplier;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ChunkDigests;
 
@@ -14,9 +13,6 @@ final class Share {
 
     /** Whether it stays open while no sink wants it. */
     boolean pinned;
-
-    /** While this is false, no chunk is offered. */
-    BooleanSupplier released = () -> true;
 
     Share(Hash block, ChunkDigests manifest, ChunkFile file) {
         this.block = block;

@@ -50,6 +50,19 @@ final class SourceLinks {
         changed.run();
     }
 
+    /**
+     * Dials the feeds if need be, and returns those that are connected. A feed that is not one of this node's sources
+     * is retired again at once, so its connection lasts only while it is asked for.
+     */
+    List<Connection> feeds() {
+        for (Peer feed : sources.feeds()) {
+            Link link = links.computeIfAbsent(feed.relay(), Link::new);
+            link.setRetired(false);
+            link.setRetired(!sources.relays().contains(feed));
+        }
+        return connections(sources.feeds());
+    }
+
     List<Connection> connected() {
         return connections(sources.relays());
     }

@@ -166,9 +166,7 @@ final class Uploads implements Connection.Handler {
 
     void announce() {
         for (Share share : shares.values()) {
-            if (share.released.getAsBoolean()) {
-                share.offers.announce((sink, chunks) -> sink.send(new Message.Have(share.digest, chunks)));
-            }
+            share.offers.announce((sink, chunks) -> sink.send(new Message.Have(share.digest, chunks)));
         }
     }
 

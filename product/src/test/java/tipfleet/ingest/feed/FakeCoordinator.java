@@ -13,6 +13,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
@@ -40,7 +41,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     volatile boolean replicaKnowsHistory = true;
     volatile int maxAhead = MAX_AHEAD;
     volatile boolean losesAnswers;
-    volatile boolean hasQuorum = true;
+    volatile boolean silent;
 
     private final Resources resources = new Resources();
     private final EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
@@ -49,7 +50,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     private Chain chain = Chain.EMPTY;
     private Link<ForFeed> feed;
     private long term = 1;
-    private int subscriptions;
+    private int links;
 
     FakeCoordinator(Network network) {
         resources.add(() -> Transport.stop(loop));
@@ -88,13 +89,14 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         feed.close();
     }
 
-    synchronized int subscriptions() {
-        return subscriptions;
+    synchronized int links() {
+        return links;
     }
 
     @Override
     public synchronized void opened(Link<ForFeed> link) {
         feed = link;
+        links++;
         send(new ToFeed.Leading(term));
     }
 
@@ -102,11 +104,22 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     public synchronized void received(Link<ForFeed> link, FromFeed message) {
         switch (message) {
             case FromFeed.Subscribe _ -> {
-                subscriptions++;
                 send(new ToFeed.AskPeers(term, new Sources(List.of(), List.of(replica))));
                 send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), chain.epoch()));
             }
-            case FromFeed.Register _ when !hasQuorum -> {}
+            case FromFeed.Heartbeat heartbeat -> {
+                if (!silent) {
+                    send(new ToFeed.Missing(
+                            term,
+                            chain.version(),
+                            chain.successors().stream()
+                                    .filter(entry -> !heartbeat
+                                            .digests()
+                                            .contains(entry.block().digest()))
+                                    .map(Registered::hash)
+                                    .toList()));
+                }
+            }
             case FromFeed.Register(BlockInfo block, Placement placement) -> {
                 Verdict verdict = new PostRules(maxAhead, Long.MAX_VALUE).judge(chain, block, placement);
                 if (verdict == Verdict.REGISTERED) {
@@ -130,15 +143,21 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         resources.close();
     }
 
-    private synchronized BlockInfo stored(Hash hash) {
+    private synchronized OldBlocks.Stored stored(Hash hash) {
         if (!replicaKnowsHistory) {
             throw new ApiException(503, "catching_up", "this replica lacks some history");
         }
-        return settled.stream()
-                .map(Settled::block)
-                .filter(block -> block.hash().equals(hash))
+        Settled entry = settled.stream()
+                .filter(each -> each.block().hash().equals(hash))
                 .findFirst()
                 .orElseThrow(() -> new ApiException(404, "not_found", "no such block"));
+        BlockInfo block = entry.block();
+        return new OldBlocks.Stored(block.header(), block.sizeBytes(), block.digest(), entry.abandoned());
+    }
+
+    /** Registers a block as another feed, or an earlier release, did. */
+    synchronized void register(BlockInfo block) {
+        apply(new ChainEvent.BlockRegistered(block, 2));
     }
 
     private void apply(ChainEvent event) {

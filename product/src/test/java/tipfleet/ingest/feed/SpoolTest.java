@@ -5,71 +5,153 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.testing.PowerCuts;
 
 class SpoolTest {
     @TempDir
     Path directory;
 
-    private final EncodedBlock block = EncodedBlock.of(new RandomBlocks(1, 5, 5).block(1, new Hash(9, 9, 9, 9), 3));
-    private final Hash digest = block.info().digest();
-    private final Chain unsettled = Chain.EMPTY.apply(new ChainEvent.BlockRegistered(block.info(), 2));
+    private final EncodedBlock encoded = EncodedBlock.of(new RandomBlocks(1, 5, 5).block(1, new Hash(9, 9, 9, 9), 3));
+    private final BlockInfo block = encoded.info();
+    private final GrowingChain chain = new GrowingChain(2);
     private long nowNanos;
     private Spool spool;
 
     @BeforeEach
-    void store() throws IOException {
-        spool = new Spool(directory, () -> nowNanos);
-        spool.put(block);
+    void store() throws Exception {
+        spool = open(directory);
+        put(spool);
+        chain.offer(block);
     }
 
     @Test
-    void aFileStaysWhileItsBlockIsUnsettledAndNoLonger() {
-        spool.release(digest, true);
+    void aServedBlockStaysUntilItHasSettledAndTheArchiveHasIt() {
+        spool.release(block, true);
+        assertThat(spool.sweep(chain.get())).isEmpty();
+        assertThat(spool.unserved()).containsExactly(block.digest());
+
+        chain.serve(chain.add(block, 3));
+        nowNanos += 10 * Spool.DOUBT.toNanos();
+        assertThat(spool.sweep(chain.get())).containsExactly(block);
+        assertThat(spool.path(block)).exists();
+
+        spool.archived(block);
+        assertThat(spool.sweep(chain.get())).isEmpty();
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void aBlockThatWasSeenToLoseAForkUnservedGoesWithoutAnUpload() {
+        spool.release(block, true);
+        spool.sweep(chain.get());
+
+        chain.serve(chain.add(rival(), 3));
+
+        assertThat(spool.sweep(chain.get())).isEmpty();
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void aBlockThatMayHaveSettledUnseenIsUploaded() {
+        spool.release(block, true);
+        spool.sweep(chain.get());
+
+        for (BlockInfo tip = block; chain.get().known(block.hash()) != null; ) {
+            tip = chain.serve(chain.add(tip));
+        }
+
+        assertThat(spool.sweep(chain.get())).containsExactly(block);
+    }
+
+    @Test
+    void aStaleChainNeverCostsAnAcceptedBlock() {
+        spool.release(block, true);
         nowNanos += 10 * Spool.DOUBT.toNanos();
 
-        spool.sweep(unsettled);
-        assertThat(spool.has(digest)).isTrue();
+        assertThat(spool.sweep(Chain.EMPTY)).containsExactly(block);
+        assertThat(spool.path(block)).exists();
+    }
+
+    @Test
+    void onePublishersRefusalDoesNotTakeTheFileFromAnother() throws Exception {
+        put(spool);
+
+        spool.release(block, false);
+        spool.sweep(Chain.EMPTY);
+        assertThat(spool.has(block)).isTrue();
+
+        spool.release(block, false);
         spool.sweep(Chain.EMPTY);
         assertThat(directory).isEmptyDirectory();
     }
 
     @Test
-    void onePublishersRefusalDoesNotTakeTheFileFromAnother() throws IOException {
-        spool.put(block);
-
-        spool.release(digest, false);
-        spool.sweep(Chain.EMPTY);
-
-        assertThat(spool.has(digest)).isTrue();
-    }
-
-    @Test
-    void afterACrashFilesWaitForRegistrationsThatMayStillCommit() throws IOException {
+    void afterACrashFilesWaitForRegistrationsThatMayStillCommitAndThenForTheArchive() throws IOException {
         Files.createFile(directory.resolve("draft1.tmp"));
-        Spool restarted = new Spool(directory, () -> nowNanos);
+        Spool restarted = open(directory);
 
-        restarted.sweep(Chain.EMPTY);
-        assertThat(restarted.has(digest)).isTrue();
+        assertThat(restarted.sweep(Chain.EMPTY)).isEmpty();
         nowNanos += Spool.DOUBT.toNanos();
+        assertThat(restarted.sweep(Chain.EMPTY)).containsExactly(block);
+        restarted.archived(block);
         restarted.sweep(Chain.EMPTY);
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void aFileOfTheLastReleaseIsFoundByItsDigest() throws IOException {
+        Files.move(spool.path(block), directory.resolve(block.digest() + ".block"));
+        Spool upgraded = open(directory);
+
+        upgraded.sweep(chain.get());
+
+        assertThat(upgraded.find(block.hash())).contains(block);
+        assertThat(upgraded.path(block)).hasSize(block.sizeBytes());
     }
 
     @Test
     void onlyAFileThatIsReallyDamagedIsDropped() throws IOException {
-        spool.check(digest);
-        assertThat(spool.has(digest)).isTrue();
+        spool.release(block, true);
+        spool.check(block);
+        assertThat(spool.has(block)).isTrue();
 
-        Files.writeString(spool.path(digest), "rot");
-        spool.check(digest);
-        assertThat(spool.has(digest)).isFalse();
+        Files.writeString(spool.path(block), "rot");
+        spool.check(block);
+        assertThat(spool.has(block)).isFalse();
+    }
+
+    @Test
+    void aStoredBlockSurvivesAPowerCutAndAnUnfinishedOneLeavesNoDamage(@TempDir Path disks) throws Exception {
+        PowerCuts.atEveryStep(disks, this::open, root -> put(open(root)), (root, finished) -> {
+            Spool reopened = open(root);
+            boolean found = reopened.has(block);
+            reopened.check(block);
+            assertThat(reopened.has(block)).isEqualTo(found || finished);
+        });
+    }
+
+    private Spool open(Path folder) throws IOException {
+        return new Spool(folder, () -> nowNanos);
+    }
+
+    private void put(Spool into) throws IOException, InterruptedException {
+        into.retain(block);
+        into.put(List.of(encoded));
+    }
+
+    private BlockInfo rival() {
+        BlockInfo rival = chain.block(block.height(), block.parent());
+        chain.offer(rival);
+        return rival;
     }
 }

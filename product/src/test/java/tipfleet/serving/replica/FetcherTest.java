@@ -88,7 +88,7 @@ class FetcherTest {
             byte[] bytes = {(byte) height};
             ChunkDigests digests = ChunkDigests.of(ByteBuffer.wrap(bytes));
             BlockInfo block = new BlockInfo(block(height).header(), bytes.length, digests.root());
-            source.seed(block, digests, Files.write(feed.resolve("block-" + height), bytes), () -> true);
+            source.seed(block, digests, Files.write(feed.resolve("block-" + height), bytes));
             blocks.add(block);
             staged.add(store.stagingPath(block));
         }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.codec.TooLongFrameException;
 import java.util.BitSet;
 import java.util.List;
 import net.jqwik.api.Arbitraries;
@@ -63,8 +63,12 @@ class MessageCodecTest {
     @Property(seed = "2", tries = 3000)
     void anyFrameIsOneMessageOrCorruptAndLeaksNothing(
             @ForAll @IntRange(min = -1, max = 10) int type, @ForAll @Size(max = 70) byte[] body) {
-        ByteBuf frame =
-                Unpooled.buffer().writeInt(1 + body.length).writeByte(type).writeBytes(body);
+        ByteBuf frame = MessageEncoder.seal(
+                Unpooled.buffer()
+                        .writeZero(MessageDecoder.HEADER_BYTES)
+                        .writeByte(type)
+                        .writeBytes(body),
+                0);
         EmbeddedChannel receiver = new EmbeddedChannel(new MessageDecoder());
 
         Throwable failure = catchThrowable(() -> receiver.writeInbound(frame));
@@ -84,7 +88,24 @@ class MessageCodecTest {
     void aHugeLengthIsRefusedBeforeItsBytesArrive() {
         EmbeddedChannel receiver = new EmbeddedChannel(new MessageDecoder());
 
-        assertThatThrownBy(() -> receiver.writeInbound(Unpooled.buffer().writeInt(-1)))
-                .isInstanceOf(TooLongFrameException.class);
+        ByteBuf header = MessageEncoder.seal(Unpooled.buffer().writeZero(MessageDecoder.HEADER_BYTES + 1), 1 << 30);
+
+        assertThatThrownBy(() -> receiver.writeInbound(header)).isInstanceOf(CorruptedFrameException.class);
+    }
+
+    @Example
+    void anyFlippedBitOfAFrameIsNoticedWithoutWaitingForMore() {
+        EmbeddedChannel sender = new EmbeddedChannel(new MessageEncoder());
+        sender.writeOutbound(new Message.Want(new Hash(1, 2, 3, 4), new Hash(5, 6, 7, 8)));
+        byte[] sound = ByteBufUtil.getBytes(sender.readOutbound());
+
+        for (int bit = 0; bit < 8 * sound.length; bit++) {
+            byte[] damaged = sound.clone();
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+            EmbeddedChannel receiver = new EmbeddedChannel(new MessageDecoder());
+            assertThatThrownBy(() -> receiver.writeInbound(Unpooled.wrappedBuffer(damaged)))
+                    .as("bit %d", bit)
+                    .isInstanceOf(CorruptedFrameException.class);
+        }
     }
 }

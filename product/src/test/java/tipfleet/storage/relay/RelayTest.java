@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,18 +57,33 @@ class RelayTest {
     }
 
     @Test
-    void aSeedIsOfferedOnlyOnceItIsReleased() throws IOException {
-        AtomicBoolean released = new AtomicBoolean();
-        feed.store(BLOCK);
-        feed.relay.seed(BLOCK.info(), BLOCK.manifest(), feed.path(BLOCK), released::get);
-        replica.pullFrom(feed.peer);
+    void aFrameThatNeverEndsTimesOutThoughBytesKeepComing() {
+        List<Channel> connections = new CopyOnWriteArrayList<>();
+        replica.pullFrom(fleet.rawSource(channel -> {
+            connections.add(channel);
+            channel.writeAndFlush(
+                    MessageEncoder.seal(Unpooled.buffer().writeZero(MessageDecoder.HEADER_BYTES + 1), 100_000));
+            channel.eventLoop()
+                    .scheduleAtFixedRate(
+                            () -> channel.writeAndFlush(Unpooled.buffer().writeZero(13)),
+                            0,
+                            200,
+                            TimeUnit.MILLISECONDS);
+        }));
 
-        CompletableFuture<Void> fetch = replica.fetch(BLOCK);
-        await().during(Duration.ofSeconds(1)).atMost(EVENTUALLY).until(() -> feed.metric("sent_bytes") == 0);
-        released.set(true);
-        feed.relay.release();
+        await().atMost(EVENTUALLY).until(() -> connections.size() > 1);
+    }
 
-        assertArrives(fetch, replica, BLOCK);
+    @Test
+    void aBlockSpreadsThroughTheOneReplicaThatReachesTheFeedThoughItIsNoSink() throws IOException {
+        Node cutOff = fleet.node("cut-off");
+        cutOff.pullFrom(replica.peer);
+        replica.relay.sources(new Sources(List.of(cutOff.peer), List.of(), List.of(feed.peer)));
+        feed.seed(BLOCK);
+
+        replica.fetch(BLOCK);
+
+        assertArrives(cutOff.fetch(BLOCK), cutOff, BLOCK);
     }
 
     @Test

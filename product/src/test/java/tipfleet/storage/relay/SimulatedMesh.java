@@ -54,7 +54,7 @@ final class SimulatedMesh {
             }
         }
         Map<String, Sources> plan =
-                Topology.plan(peers.subList(0, 1), peers.subList(1, nodes), numbers.keySet(), 0, rings, feedSinks);
+                Topology.plan(peers.subList(0, 1), peers.subList(1, nodes), numbers.keySet(), rings, feedSinks);
         plan.forEach((id, sources) -> sources.relays().stream()
                 .flatMap(source -> offersByNodeAndBlock.get(numbers.get(source.id())).stream())
                 .forEach(block -> block.join(numbers.get(id))));

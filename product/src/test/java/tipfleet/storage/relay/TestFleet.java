@@ -1,5 +1,6 @@
 package tipfleet.storage.relay;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -17,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
@@ -60,11 +62,15 @@ final class TestFleet implements AutoCloseable {
 
     /** A source that does with each message whatever the script says. */
     Peer scriptedSource(BiConsumer<Connection, Message> script) {
+        return rawSource(channel -> Connection.install(channel, handler(script)));
+    }
+
+    /** A source that does with each new connection whatever the script says. */
+    Peer rawSource(Consumer<Channel> script) {
         Endpoint endpoint = resources
-                .add(network.listenInTheClear(
-                        loop(), 0, Connection.SERVICE, channel -> Connection.install(channel, handler(script))))
+                .add(network.listenInTheClear(loop(), 0, Connection.SERVICE, script))
                 .endpoint();
-        return new Peer("scripted", endpoint, endpoint);
+        return new Peer("raw", endpoint, endpoint);
     }
 
     @Override
@@ -121,7 +127,7 @@ final class TestFleet implements AutoCloseable {
 
         void seed(TestBlock block) throws IOException {
             store(block);
-            relay.seed(block.info, block.manifest, path(block), () -> true);
+            relay.seed(block.info, block.manifest, path(block));
         }
 
         CompletableFuture<Void> fetch(TestBlock block) {

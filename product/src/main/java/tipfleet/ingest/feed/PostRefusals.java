@@ -1,0 +1,54 @@
+package tipfleet.ingest.feed;
+
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.Verdict;
+import tipfleet.runtime.net.ApiException;
+
+/** The answers to posts that the chain cannot take. */
+final class PostRefusals {
+    private PostRefusals() {}
+
+    static ApiException of(Verdict verdict, BlockInfo block, Chain chain) {
+        return switch (verdict) {
+            case REGISTERED, KNOWN -> throw new IllegalArgumentException(verdict + " is no refusal");
+            case WRONG_HEIGHT ->
+                ApiException.badRequest(
+                        "height: " + block.height() + " is not one above the height of the parent, " + block.parent());
+            case UNKNOWN_PARENT ->
+                new ApiException(
+                        409, "unknown_parent", "the parent " + block.parent() + " is not known; publish it first");
+            case CONFLICTING_BLOCK ->
+                new ApiException(
+                        409,
+                        "conflicting_block",
+                        "the hash " + block.hash() + " already names a block with other content");
+            case FORK_TOO_DEEP ->
+                new ApiException(
+                        409,
+                        "fork_too_deep",
+                        "block %s does not descend from the blocks that are final, up to height %d"
+                                .formatted(block, ChainViews.finalHeight(chain)));
+            case WRONG_MARKS ->
+                ApiException.badRequest(
+                        "safe, finalized: neither may be above the block, nor finalized above safe; a mark that is left out is the parent's");
+            case HEAD_MOVED ->
+                new ApiException(
+                        409,
+                        "head_moved",
+                        "the head is not the block that after names; read /v1/ledger, and decide again");
+            case TOO_MANY_STAGED ->
+                new ApiException(
+                        409,
+                        "too_many_staged",
+                        "block %s would make a run of more than %d staged blocks, or one too large for the replicas' disks; post it as the head"
+                                .formatted(block, PostRules.MAX_STAGED_RUN));
+            case TOO_FAR_AHEAD ->
+                new ApiException(
+                        429,
+                        "too_far_ahead",
+                        "block " + block + " is too far ahead of the tip; retry once the tip moves");
+        };
+    }
+}

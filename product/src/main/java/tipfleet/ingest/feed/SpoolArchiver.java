@@ -1,0 +1,106 @@
+package tipfleet.ingest.feed;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.ArchivedBlocks;
+
+/**
+ * Sweeps the spool, and uploads each block once it is served, on a thread of its own. Uploading sooner would compete with
+ * the relay for the feed's link, and leave blocks in the archive that no tip ever had.
+ */
+final class SpoolArchiver implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SpoolArchiver.class);
+    private static final Duration REST = Duration.ofMillis(100);
+    private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    /** Small blocks cost round trips, so many go together. Large ones go singly, to leave the link to the relay. */
+    private static final int MAX_AT_ONCE = 32;
+
+    private static final long MAX_BYTES_AT_ONCE = 8_000_000;
+
+    private final Spool spool;
+    private final ArchivedBlocks archive;
+    private final Supplier<@Nullable Chain> chain;
+    private final Thread thread;
+    private volatile int backlog;
+    private boolean away;
+
+    /** @param chain gives null while there is no leader */
+    SpoolArchiver(Spool spool, ArchivedBlocks archive, Supplier<@Nullable Chain> chain) {
+        this.spool = spool;
+        this.archive = archive;
+        this.chain = chain;
+        thread = Thread.ofPlatform().name("archiver").daemon().start(Lifecycle.orCrash(this::run));
+    }
+
+    /** How many blocks wait for the archive. */
+    int backlog() {
+        return backlog;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                Chain current = chain.get();
+                List<BlockInfo> due = current == null ? List.of() : spool.sweep(current);
+                backlog = current == null ? backlog : due.size();
+                Thread.sleep(due.isEmpty() ? REST : uploadSome(due));
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("the feed is stopping");
+        }
+    }
+
+    /** Returns how long to rest. */
+    private Duration uploadSome(List<BlockInfo> due) throws InterruptedException {
+        int count = 1;
+        for (long bytes = due.getFirst().sizeBytes(); count < Math.min(due.size(), MAX_AT_ONCE); count++) {
+            bytes += due.get(count).sizeBytes();
+            if (bytes > MAX_BYTES_AT_ONCE) {
+                break;
+            }
+        }
+        try {
+            InParallel.map(due.subList(0, count), this::upload);
+            if (away) {
+                LOG.info("the archive takes blocks again");
+            }
+            away = false;
+            return Duration.ZERO;
+        } catch (IOException e) {
+            if (!away && !Thread.currentThread().isInterrupted()) {
+                LOG.warn("cannot upload blocks, so their files stay here meanwhile: {}", e.getMessage());
+            }
+            away = true;
+            return REST_AFTER_FAILURE;
+        }
+    }
+
+    private BlockInfo upload(BlockInfo block) throws IOException {
+        try {
+            archive.upload(block, spool.path(block), TIMEOUT);
+        } catch (IOException e) {
+            if (!(e instanceof ArchiveAwayException)) {
+                spool.check(block);
+            }
+            throw e;
+        }
+        spool.archived(block);
+        return block;
+    }
+}
