@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,6 +35,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.control.Role;
+import tipfleet.runtime.os.Resources;
 import tipfleet.serving.api.OpenApi;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.http.Wire.Response;
@@ -165,6 +167,33 @@ class FrontDoorIT {
             for (Wire client : clients) {
                 client.close();
             }
+        }
+    }
+
+    @Test
+    void replicaWithFewDescriptorsLeavesNoClientInSilenceAndGoesOnImporting() throws Exception {
+        LocalNode replica = replicas.getFirst();
+        int port = replica.endpoint().port();
+        replica.stop();
+        replica.start(process -> process.command().addAll(0, List.of("prlimit", "--nofile=1024")));
+        soon().until(() -> send(port, TIP).status() == 200);
+
+        try (Resources open = new Resources()) {
+            List<Wire> clients = new ArrayList<>();
+            for (int i = 0; i < 1200; i++) {
+                clients.add(open.add(new Wire(port)));
+                sendUnlessDropped(clients.getLast(), TIP);
+            }
+            for (Wire client : clients) {
+                assertThat(client.closedByServer()
+                                || Set.of(200, 503).contains(client.read().status()))
+                        .isTrue();
+            }
+
+            assertThat(publish(Sample.block(1, 2, Sample.hash(1), 25, 4000)).status())
+                    .isEqualTo(202);
+            soon().until(() -> clients.getFirst().get("/v1/tip").body().contains("\"height\":1"));
+            assertThat(Files.readString(replica.log())).doesNotContain("Too many open files");
         }
     }
 
