@@ -16,8 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.FleetFile;
@@ -25,6 +25,7 @@ import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Ports;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A fleet from {@code ./tipfleet up}, driven through nothing but what the outside contract names. */
 final class UpFleet implements AutoCloseable {
@@ -229,15 +230,40 @@ final class UpFleet implements AutoCloseable {
 
     /** Runs the node's {@code command}, from a folder that has nothing to do with the fleet. */
     void restart(String id, String... moreOptions) throws IOException {
-        Stream<String> command = node(id).path("command").valueStream().map(JsonNode::asString);
-        Process process = Launcher.startingQuickly(new ProcessBuilder(
-                        Stream.concat(command, Stream.of(moreOptions)).toList()))
+        restart(id, builder -> builder.command().addAll(List.of(moreOptions)));
+    }
+
+    void restart(String id, Consumer<ProcessBuilder> adjust) throws IOException {
+        List<String> command = node(id).path("command").valueStream().map(JsonNode::asString).toList();
+        ProcessBuilder builder = Launcher.startingQuickly(new ProcessBuilder(new ArrayList<>(command)))
                 .directory(new File("/"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        directory.resolveSibling(id + ".restarted.log").toFile()))
-                .start();
-        processes.put(id, process.toHandle());
+                        directory.resolveSibling(id + ".restarted.log").toFile()));
+        adjust.accept(builder);
+        processes.put(id, builder.start().toHandle());
+    }
+
+    /** Starts a new replica as the contract says: with another's command, and its own name, folder and port. */
+    void addReplica(String id) throws IOException {
+        int port = FreePorts.findRange(Ports.PER_NODE);
+        ObjectNode node = (ObjectNode) node(ids("replica").getFirst()).deepCopy();
+        List<String> command =
+                new ArrayList<>(node.path("command").valueStream().map(JsonNode::asString).toList());
+        Map.of("--id", id, "--data", directory.resolve(id).toString(), "--port", Integer.toString(port))
+                .forEach((option, value) -> command.set(command.indexOf(option) + 1, value));
+        node.put("id", id)
+                .put("url", "http://127.0.0.1:" + port)
+                .put("data", directory.resolve(id).toString())
+                .set("command", Http.JSON.valueToTree(command));
+        file.withArrayProperty("nodes").add(node);
+        restart(id);
+    }
+
+    /** Sends SIGTERM to one node, and waits for it. */
+    void terminate(String id) {
+        processes.get(id).destroy();
+        processes.get(id).onExit().join();
     }
 
     void wipe(String id) throws IOException, InterruptedException {
