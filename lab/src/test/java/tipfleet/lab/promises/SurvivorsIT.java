@@ -113,7 +113,9 @@ class SurvivorsIT {
 
     private void assertAllServe(Collection<String> replicas) {
         for (String replica : replicas) {
-            assertThat(fleet.query(replica, "/v1/tip").at("/block/hash")).as(replica).isEqualTo(tip.hash());
+            assertThat(fleet.query(replica, "/v1/tip").at("/block/hash"))
+                    .as(replica)
+                    .isEqualTo(tip.hash());
         }
     }
 }

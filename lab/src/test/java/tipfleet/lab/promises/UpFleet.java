@@ -234,7 +234,8 @@ final class UpFleet implements AutoCloseable {
     }
 
     void restart(String id, Consumer<ProcessBuilder> adjust) throws IOException {
-        List<String> command = node(id).path("command").valueStream().map(JsonNode::asString).toList();
+        List<String> command =
+                node(id).path("command").valueStream().map(JsonNode::asString).toList();
         ProcessBuilder builder = Launcher.startingQuickly(new ProcessBuilder(new ArrayList<>(command)))
                 .directory(new File("/"))
                 .redirectErrorStream(true)
@@ -248,8 +249,8 @@ final class UpFleet implements AutoCloseable {
     void addReplica(String id) throws IOException {
         int port = FreePorts.findRange(Ports.PER_NODE);
         ObjectNode node = (ObjectNode) node(ids("replica").getFirst()).deepCopy();
-        List<String> command =
-                new ArrayList<>(node.path("command").valueStream().map(JsonNode::asString).toList());
+        List<String> command = new ArrayList<>(
+                node.path("command").valueStream().map(JsonNode::asString).toList());
         Map.of("--id", id, "--data", directory.resolve(id).toString(), "--port", Integer.toString(port))
                 .forEach((option, value) -> command.set(command.indexOf(option) + 1, value));
         node.put("id", id)

@@ -63,7 +63,8 @@ class WrongClocksIT {
             moveTip();
             Thread.sleep(FROZEN_FOR.minusNanos(System.nanoTime() - pausedAt));
             CompletableFuture<HttpResponse<byte[]>> waiting = Http.CLIENT.sendAsync(
-                    HttpRequest.newBuilder(fleet.url("replica-0").resolve("/v1/tip")).build(),
+                    HttpRequest.newBuilder(fleet.url("replica-0").resolve("/v1/tip"))
+                            .build(),
                     HttpResponse.BodyHandlers.ofByteArray());
             missedNanos += System.nanoTime() - pausedAt;
             Files.writeString(offset, String.format(Locale.ROOT, "-%.3f", missedNanos / 1e9));
@@ -89,7 +90,8 @@ class WrongClocksIT {
                 }
             }
             assertThat(fleet.ids("replica"))
-                    .allMatch(replica -> fleet.query(replica, "/v1/tip").at("/block/hash").equals(tip.hash()));
+                    .allMatch(replica ->
+                            fleet.query(replica, "/v1/tip").at("/block/hash").equals(tip.hash()));
         }
     }
 
@@ -104,7 +106,8 @@ class WrongClocksIT {
             builder.environment()
                     .putAll(Map.of("LD_PRELOAD", library, "NO_FAKE_STAT", "1", "FAKETIME_FORCE_MONOTONIC_FIX", "1"));
         });
-        UpFleet.eventually(() -> Http.get(fleet.url(node).resolve("/health/ready")).status(), status -> status == 200);
+        UpFleet.eventually(
+                () -> Http.get(fleet.url(node).resolve("/health/ready")).status(), status -> status == 200);
     }
 
     private void moveTip() {

@@ -8,10 +8,10 @@ import tipfleet.protocol.Timing;
  * How many replicas this node could lead. A leader that keeps its quorum but has lost the replicas gives way to a node
  * whose audience is much larger. One thread looks; any may read the size.
  *
- * <p>Open links are the lasting measure, and are equal on all nodes when it is the replicas that have died, so that moves
- * no leadership. But a link that has been cut takes seconds to close. So a leader from which most renewals have stopped
- * counts only those that still come, until the links have had time to close. Paused replicas look the same, which is why
- * it does so only once in a while.
+ * <p>Working links are the lasting measure. They are equal on all nodes when it is the replicas that have died or paused, so
+ * that moves no leadership. But a cut shows in them only after 1.4 s, which is nearly a whole lease. So a leader from which
+ * most renewals have stopped counts only those that still come, for a few seconds. Paused replicas look the same, which is
+ * why it does so only once in a while.
  */
 final class Audience {
     static final long LOOK_INTERVAL = 100 * Timing.MILLISECOND;

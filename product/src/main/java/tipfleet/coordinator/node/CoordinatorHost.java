@@ -76,7 +76,7 @@ final class CoordinatorHost implements Replication.Listener {
         this.coordinator = new Coordinator(policy, new LogEffects());
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
         this.planner = new SourcePlanner(coordinator, thread, planning, traffic.openLinks::sum);
-        this.audience = new Audience(traffic.replicasHeardAt::size, traffic::replicasHeardSince);
+        this.audience = new Audience(traffic::workingReplicaLinks, traffic::replicasHeardSince);
         this.replication = new Replication(group, raft, this);
         this.polls = polls;
         polls.onResult(this::polled);

@@ -73,7 +73,7 @@ final class FleetLinks {
         final class Connection implements Outbox<M> {
             final AtomicReference<@Nullable U> unread = new AtomicReference<>();
             final AtomicLong heardAt = new AtomicLong(MonotonicClock.nanos());
-            private final Link<D> link;
+            final Link<D> link;
 
             Connection(Link<D> link) {
                 this.link = link;
@@ -129,7 +129,7 @@ final class FleetLinks {
 
         @Override
         void onOpened(Connection connection) {
-            traffic.replicasHeardAt.add(connection.heardAt);
+            traffic.replicasHeardAt.put(connection.link, connection.heardAt);
             host.post(now -> coordinator.replicaLinkOpened(connection, now));
         }
 
@@ -153,7 +153,7 @@ final class FleetLinks {
 
         @Override
         void onClosed(Connection connection) {
-            traffic.replicasHeardAt.remove(connection.heardAt);
+            traffic.replicasHeardAt.remove(connection.link);
             host.post(now -> coordinator.replicaLinkClosed(connection));
         }
     }

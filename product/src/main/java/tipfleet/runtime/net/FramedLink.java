@@ -29,6 +29,7 @@ final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implem
     private final Codec<I> in;
     private final Codec<O> out;
     private final LinkHandler<I, O> handler;
+    private volatile long heardNanos = System.nanoTime();
 
     private FramedLink(Channel channel, Codec<I> in, Codec<O> out, LinkHandler<I, O> handler) {
         this.channel = channel;
@@ -59,12 +60,18 @@ final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implem
     }
 
     @Override
+    public long silentNanos() {
+        return System.nanoTime() - heardNanos;
+    }
+
+    @Override
     public void close() {
         channel.close();
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        heardNanos = System.nanoTime();
         if (frame.isReadable()) {
             I message = in.decode(ByteBufUtil.getBytes(frame));
             Lifecycle.orCrash(() -> handler.received(this, message)).run();
