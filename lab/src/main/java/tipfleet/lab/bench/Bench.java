@@ -61,10 +61,7 @@ public final class Bench {
             try (var fleet = LocalFleet.start(shape);
                     var api = new ApiClient(fleet.credentials());
                     var publisher = Publisher.start(
-                            settings.ledger(),
-                            new FeedDestination(api, fleet.feed().url()),
-                            Publisher.ENDLESS,
-                            log)) {
+                            settings.ledger(), new FeedDestination(api, fleet.feedUrls()), Publisher.ENDLESS, log)) {
                 List<URI> coordinators = fleet.nodes(Role.COORDINATOR).stream()
                         .map(LocalNode::url)
                         .toList();

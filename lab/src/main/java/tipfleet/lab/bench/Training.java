@@ -60,7 +60,7 @@ public final class Training {
                 var api = new ApiClient(fleet.credentials());
                 var _ = Publisher.start(
                         LEDGER,
-                        new FeedDestination(api, fleet.feed().url()),
+                        new FeedDestination(api, fleet.feedUrls()),
                         Publisher.ENDLESS,
                         new PublishLog(_ -> {}, null))) {
             LocalNode watched = fleet.nodes(Role.REPLICA).getFirst();

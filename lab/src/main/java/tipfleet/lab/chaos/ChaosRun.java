@@ -126,7 +126,7 @@ public final class ChaosRun {
     }
 
     private Publisher startLedger(RecordWriter record) {
-        var feed = new FeedDestination(testbed.api(), testbed.fleet().feed().url());
+        var feed = new FeedDestination(testbed.api(), testbed.fleet().feedUrls());
         return Publisher.start(settings.ledger(), feed, Publisher.ENDLESS, new PublishLog(_ -> {}, record));
     }
 

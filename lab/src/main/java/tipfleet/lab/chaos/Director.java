@@ -70,7 +70,7 @@ final class Director {
 
     /** Waits for the tip to reach the ledger's present head. If it never does, the record shows it standing still. */
     private void awaitCatchUp() throws InterruptedException {
-        var feed = new FeedDestination(testbed.api(), testbed.fleet().feed().url());
+        var feed = new FeedDestination(testbed.api(), testbed.fleet().feedUrls());
         long deadline = System.nanoTime() + RECOVERY_PATIENCE.toNanos();
         int wanted = Integer.MAX_VALUE;
         while (System.nanoTime() - deadline < 0) {

@@ -50,6 +50,9 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--coordinators", paramLabel = "N", description = "1, 3 or 5. Default: 3.")
     private @Nullable Integer coordinators;
 
+    @Option(names = "--feeds", paramLabel = "N", description = "Any of them takes any block. Default: 1.")
+    private @Nullable Integer feeds;
+
     @Option(
             names = "--base-port",
             paramLabel = "PORT",
@@ -92,7 +95,7 @@ final class UpCommand implements Callable<Integer> {
             ApiClient api = open.add(new ApiClient(fleet.credentials()));
             Optional<Publisher> publisher = Optional.empty();
             if (settings.ledger() == UpSettings.Ledger.SYNTHETIC) {
-                FeedDestination feed = new FeedDestination(api, fleet.feed().url());
+                FeedDestination feed = new FeedDestination(api, fleet.feedUrls());
                 publisher = Optional.of(open.add(
                         Publisher.startUpTo(synthetic, feed, settings.blockLimit(), new Publisher.Listener() {})));
             }
@@ -115,6 +118,7 @@ final class UpCommand implements Callable<Integer> {
                 UpSettings.VERSION,
                 requireNonNullElse(replicas, old.replicas()),
                 requireNonNullElse(coordinators, old.coordinators()),
+                feeds == null ? old.feeds() : feeds,
                 requireNonNullElse(basePort, old.basePort()),
                 requireNonNullElse(ledger, old.ledger()),
                 requireNonNullElse(blockBytes, old.blockBytes()),
@@ -138,8 +142,11 @@ final class UpCommand implements Callable<Integer> {
     private void introduce(UpSettings settings, LocalFleet fleet) {
         String url = "http://127.0.0.1:" + fleet.settings().balancerPort();
         System.out.printf(
-                "%d replicas, %d coordinators and a feed are up; %s lists them. Ctrl-C stops them.%n",
-                settings.replicas(), settings.coordinators(), dir.resolve("fleet.json"));
+                "%d replicas, %d coordinators and %s are up; %s lists them. Ctrl-C stops them.%n",
+                settings.replicas(),
+                settings.coordinators(),
+                fleet.feedUrls().size() == 1 ? "a feed" : fleet.feedUrls().size() + " feeds",
+                dir.resolve("fleet.json"));
         System.out.printf(
                 "Queries:      %s%nStatus page:  %s/#%s%n",
                 url, fleet.nodes(Role.COORDINATOR).getFirst().url(), "token=TOKEN, with the token in fleet.json");

@@ -18,6 +18,7 @@ record UpSettings(
         int version,
         int replicas,
         int coordinators,
+        @Nullable Integer feeds,
         int basePort,
         Ledger ledger,
         long blockBytes,
@@ -26,7 +27,7 @@ record UpSettings(
 
         @Nullable ArchiveLocation archive) {
     static final int VERSION = 1;
-    static final UpSettings DEMO = new UpSettings(VERSION, 5, 3, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, null);
+    static final UpSettings DEMO = new UpSettings(VERSION, 5, 3, 1, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, null);
 
     private static final String FILE = "up.json";
     private static final long DEMO_DISK_BYTES = 1_000_000_000;
@@ -56,7 +57,8 @@ record UpSettings(
     }
 
     FleetSettings fleet(Path directory) {
-        FleetSettings fleet = new FleetSettings(directory, replicas, coordinators, basePort);
+        FleetSettings fleet =
+                new FleetSettings(directory, replicas, coordinators, basePort).withFeeds(feeds == null ? 1 : feeds);
         return archive == null ? fleet : fleet.withArchive(archive);
     }
 

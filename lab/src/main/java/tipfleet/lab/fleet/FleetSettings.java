@@ -22,11 +22,13 @@ public record FleetSettings(
         Path directory,
         int replicas,
         int coordinators,
+        int feeds,
         int basePort,
         boolean ownAddresses,
         Map<Role, List<String>> arguments,
         ArchiveLocation archive) {
     private static final int MAX_REPLICAS = 200;
+    private static final int MAX_FEEDS = 8;
 
     public FleetSettings {
         if (replicas < 1 || replicas > MAX_REPLICAS) {
@@ -35,7 +37,10 @@ public record FleetSettings(
         if (!Set.of(1, 3, 5).contains(coordinators)) {
             throw new SetupException("--coordinators must be 1, 3 or 5");
         }
-        int highestBase = 65_536 - portCount(replicas, coordinators);
+        if (feeds < 1 || feeds > MAX_FEEDS) {
+            throw new SetupException("--feeds must be from 1 to " + MAX_FEEDS);
+        }
+        int highestBase = 65_536 - portCount(replicas + coordinators + feeds);
         if (basePort < 1 || basePort > highestBase) {
             throw new SetupException("--base-port must be from 1 to " + highestBase + " for a fleet of this size");
         }
@@ -48,6 +53,7 @@ public record FleetSettings(
                 directory,
                 replicas,
                 coordinators,
+                1,
                 basePort,
                 false,
                 Map.of(),
@@ -56,16 +62,24 @@ public record FleetSettings(
 
     /** A fleet on ports that are free now. */
     public static FleetSettings onFreePorts(Path directory, int replicas, int coordinators) {
-        int basePort = FreePorts.findRange(portCount(replicas, coordinators));
-        return new FleetSettings(directory, replicas, coordinators, basePort);
+        return onFreePorts(directory, replicas, coordinators, 1);
+    }
+
+    public static FleetSettings onFreePorts(Path directory, int replicas, int coordinators, int feeds) {
+        int basePort = FreePorts.findRange(portCount(replicas + coordinators + feeds));
+        return new FleetSettings(directory, replicas, coordinators, basePort).withFeeds(feeds);
+    }
+
+    public FleetSettings withFeeds(int count) {
+        return new FleetSettings(directory, replicas, coordinators, count, basePort, ownAddresses, arguments, archive);
     }
 
     public FleetSettings withOwnAddresses() {
-        return new FleetSettings(directory, replicas, coordinators, basePort, true, arguments, archive);
+        return new FleetSettings(directory, replicas, coordinators, feeds, basePort, true, arguments, archive);
     }
 
     public FleetSettings withArchive(ArchiveLocation location) {
-        return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, arguments, location);
+        return new FleetSettings(directory, replicas, coordinators, feeds, basePort, ownAddresses, arguments, location);
     }
 
     /** Adds options to one role's command, such as {@code "--warm-up", "0s"} for replicas. */
@@ -75,7 +89,7 @@ public record FleetSettings(
         Map<Role, List<String>> all = new EnumMap<>(Role.class);
         all.putAll(arguments);
         all.put(role, List.copyOf(longer));
-        return new FleetSettings(directory, replicas, coordinators, basePort, ownAddresses, all, archive);
+        return new FleetSettings(directory, replicas, coordinators, feeds, basePort, ownAddresses, all, archive);
     }
 
     /** Adds a gateway, on the {@link #balancerPort}. */
@@ -95,7 +109,7 @@ public record FleetSettings(
     int count(Role role) {
         return switch (role) {
             case COORDINATOR -> coordinators;
-            case FEED -> 1;
+            case FEED -> feeds;
             case REPLICA -> replicas;
             case GATEWAY -> arguments.containsKey(role) ? 1 : 0;
         };
@@ -105,7 +119,7 @@ public record FleetSettings(
         int nodesBefore = switch (role) {
             case COORDINATOR, GATEWAY -> 0;
             case FEED -> coordinators;
-            case REPLICA -> coordinators + 1;
+            case REPLICA -> coordinators + feeds;
         };
         return role == Role.GATEWAY ? basePort : basePort + 1 + Ports.PER_NODE * (nodesBefore + index);
     }
@@ -120,7 +134,7 @@ public record FleetSettings(
         return ownAddresses ? "127.0." + subnet + "." + (index + 1) : "127.0.0.1";
     }
 
-    private static int portCount(int replicas, int coordinators) {
-        return 1 + Ports.PER_NODE * (replicas + coordinators + 1);
+    private static int portCount(int nodes) {
+        return 1 + Ports.PER_NODE * nodes;
     }
 }

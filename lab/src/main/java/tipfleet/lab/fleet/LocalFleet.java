@@ -131,6 +131,10 @@ public final class LocalFleet implements AutoCloseable {
         return nodes(Role.FEED).getFirst();
     }
 
+    public List<URI> feedUrls() {
+        return nodes(Role.FEED).stream().map(LocalNode::url).toList();
+    }
+
     public LocalNode node(String id) {
         return nodes.stream()
                 .filter(node -> node.id().equals(id))

@@ -43,6 +43,9 @@ class VolumesIT {
                 "-cp",
                 System.getProperty("java.class.path"),
                 main.getName()));
+        System.getProperties().stringPropertyNames().stream()
+                .filter(name -> name.startsWith("tipfleet."))
+                .forEach(name -> java.add(1, "-D" + name + "=" + System.getProperty(name)));
         java.addAll(List.of(arguments));
         Process process = Sandbox.around(java).redirectErrorStream(true).start();
         return process.inputReader().readAllAsString().strip();
