@@ -11,6 +11,7 @@ import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.replica.Replica;
 import tipfleet.serving.replica.ReplicaLoops;
 import tipfleet.serving.replica.ReplicaSettings;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.store.StoreSettings;
 
 @Command(name = "replica", description = "Run a replica, which imports blocks and answers queries.")
@@ -28,12 +29,13 @@ final class ReplicaCommand implements Callable<Integer> {
         Priorities.lowerCompiler();
         ReplicaSettings settings = replica.settings(node.id(), node.data(), node.port(), StoreSettings.DEFAULT);
         Network network = node.network();
+        Archive archive = node.archive();
         int queryThreads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_QUERY_THREADS);
         Lifecycle.run(() -> {
             Resources open = new Resources();
             open.add(HeapKeeper.start());
             ReplicaLoops loops = open.add(ReplicaLoops.create(1, 1, queryThreads));
-            open.add(Replica.start(settings, network, loops, open.add(replica.startWarmUp())));
+            open.add(Replica.start(settings, network, archive, loops, open.add(replica.startWarmUp())));
             return open;
         });
         return 0;

@@ -2,6 +2,7 @@ package tipfleet.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.protocol.replica.ImportPlan;
@@ -12,6 +13,11 @@ import tipfleet.storage.store.StoreSettings;
 
 /** The options of a replica, beyond those of every node. */
 public final class ReplicaOptions {
+
+    public static final String DISK_BUDGET = "The most that a replica's data folder may hold. Older history is then"
+            + " read from other replicas and the archive. Default: nine tenths of the room on its volume.";
+
+    private static final long LEAST_DISK_BUDGET = 20_000_000;
 
     @Mixin
     private CoordinatorsOption coordinators;
@@ -31,6 +37,9 @@ public final class ReplicaOptions {
             converter = SizeConverter.class,
             description = "Take no new block when less disk than this would be left.")
     private long minFreeDisk;
+
+    @Option(names = "--disk-budget", paramLabel = "SIZE", converter = SizeConverter.class, description = DISK_BUDGET)
+    private @Nullable Long diskBudget;
 
     @Option(
             names = "--warm-up",
@@ -56,6 +65,14 @@ public final class ReplicaOptions {
     @Option(names = "--drill-stall", defaultValue = "5s", paramLabel = "TIME", description = "How long for.")
     private Duration stall;
 
+    /** Throws {@link SetupException} if no replica could work within so little. */
+    public static long checkedBudget(long bytes) {
+        if (bytes < LEAST_DISK_BUDGET) {
+            throw new SetupException("--disk-budget must be 20MB or more, and should have room for 100 blocks");
+        }
+        return bytes;
+    }
+
     public WarmUp startWarmUp() {
         return WarmUp.start(warmUp);
     }
@@ -70,7 +87,8 @@ public final class ReplicaOptions {
                 port,
                 coordinators.seats(),
                 new ImportPlan.Limits(ImportPlan.Limits.DEFAULT.blocksAhead(), retainedBytes),
-                store.withReserveBytes(minFreeDisk),
+                store.withDisk(
+                        diskBudget == null ? StoreSettings.MOST_OF_THE_VOLUME : checkedBudget(diskBudget), minFreeDisk),
                 drainTime,
                 drills || stallOneIn > 0 ? new ReplicaSettings.Drills(stallOneIn, stall) : null);
     }

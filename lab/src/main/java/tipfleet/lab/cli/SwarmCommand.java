@@ -64,7 +64,11 @@ final class SwarmCommand implements Callable<Integer> {
             String id = node.id() + "-" + index;
             int port = node.port() + Ports.PER_NODE * index;
             replicas.add(Replica.start(
-                    replica.settings(id, node.data().resolve(id), port, StoreSettings.SMALL), network, loops, warmUp));
+                    replica.settings(id, node.data().resolve(id), port, StoreSettings.SMALL),
+                    network,
+                    node.archive(),
+                    loops,
+                    warmUp));
         }
         return open;
     }

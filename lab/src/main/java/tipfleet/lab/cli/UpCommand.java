@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.cli.ArchiveOptions;
+import tipfleet.cli.ReplicaOptions;
 import tipfleet.cli.SizeConverter;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
@@ -78,6 +79,13 @@ final class UpCommand implements Callable<Integer> {
     @Mixin
     private ArchiveOptions archive;
 
+    @Option(
+            names = "--disk-budget",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = ReplicaOptions.DISK_BUDGET)
+    private @Nullable Long diskBudget;
+
     private volatile boolean stopping;
 
     @Override
@@ -124,7 +132,8 @@ final class UpCommand implements Callable<Integer> {
                 requireNonNullElse(blockBytes, old.blockBytes()),
                 blockInterval == null ? old.blockIntervalMillis() : blockInterval.toMillis(),
                 requireNonNullElse(seed, old.seed()),
-                archive.given().orElse(old.archive()));
+                archive.given().orElse(old.archive()),
+                diskBudget == null ? old.diskBudget() : diskBudget);
         if (resuming && settings.coordinators() != old.coordinators()) {
             throw new SetupException(
                     "the fleet in %s has %d coordinators, which cannot change".formatted(dir, old.coordinators()));

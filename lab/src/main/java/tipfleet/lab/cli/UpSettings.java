@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import tipfleet.cli.ReplicaOptions;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.synthetic.LedgerSettings;
+import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.SetupException;
@@ -25,9 +27,11 @@ record UpSettings(
         long blockIntervalMillis,
         long seed,
 
-        @Nullable ArchiveLocation archive) {
+        @Nullable ArchiveLocation archive,
+        @Nullable Long diskBudget) {
     static final int VERSION = 1;
-    static final UpSettings DEMO = new UpSettings(VERSION, 5, 3, 1, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, null);
+    static final UpSettings DEMO =
+            new UpSettings(VERSION, 5, 3, 1, 7000, Ledger.SYNTHETIC, 20_000, 2000, 1, null, null);
 
     private static final String FILE = "up.json";
     private static final long DEMO_DISK_BYTES = 1_000_000_000;
@@ -59,6 +63,9 @@ record UpSettings(
     FleetSettings fleet(Path directory) {
         FleetSettings fleet =
                 new FleetSettings(directory, replicas, coordinators, basePort).withFeeds(feeds == null ? 1 : feeds);
+        if (diskBudget != null) {
+            fleet = fleet.with(Role.REPLICA, "--disk-budget", Long.toString(ReplicaOptions.checkedBudget(diskBudget)));
+        }
         return archive == null ? fleet : fleet.withArchive(archive);
     }
 

@@ -15,6 +15,8 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.replica.QueryPort;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.history.PeerSearch;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;
@@ -24,12 +26,13 @@ import tipfleet.storage.store.StoreSettings;
 record UncheckedServer(Admitted admitted) implements TipGate {
     /** Takes a copy of a replica's data folder, the block to answer from, and a port. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        BlockStore store = BlockStore.open(Path.of(arguments[0]), StoreSettings.DEFAULT, () -> {});
+        BlockStore store = BlockStore.open(
+                Path.of(arguments[0]), StoreSettings.DEFAULT, Archives.inMemory(), PeerSearch.NONE, () -> {});
         while (store.recover()) {
             // Each call does one step.
         }
         BlockInfo block = Objects.requireNonNull(store.info(Hash.parse(arguments[1])));
-        Snapshot snapshot = Objects.requireNonNull(store.pin(block.hash(), block.height()));
+        Snapshot snapshot = Objects.requireNonNull(store.pin(block.hash()));
         TipGate gate = new UncheckedServer(new Admitted(new Tip(1, block, block.height()), snapshot));
         QueryPort.start(
                 "unchecked",

@@ -21,6 +21,7 @@ import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.Network;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.store.StoreSettings;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,7 +49,11 @@ class JoiningIT {
             try (ReplicaLoops loops = ReplicaLoops.create(1, 1, 1);
                     WarmUp warmUp = WarmUp.start(Duration.ofSeconds(9), practice::join, () -> 0);
                     Replica _ = Replica.start(
-                            settings(fleet, node), Network.loopback(fleet.credentials()), loops, warmUp)) {
+                            settings(fleet, node),
+                            Network.loopback(fleet.credentials()),
+                            Archives.over(fleet.settings().archive().open()),
+                            loops,
+                            warmUp)) {
                 await().during(STAYS_OUT).atMost(Child.PATIENCE).until(() -> !isReady(node));
 
                 practice.completeExceptionally(new IOException("no space left on device"));

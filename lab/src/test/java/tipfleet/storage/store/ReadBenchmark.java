@@ -9,10 +9,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tipfleet.lab.synthetic.Derived;
 import tipfleet.lab.synthetic.LedgerSettings;
+import tipfleet.lab.synthetic.Payments;
 import tipfleet.lab.synthetic.Popularity;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.history.NotCoveredException;
 
 /** The CPU time of each kind of read. Every round draws new keys, so no figure rests on repeating them. */
 final class ReadBenchmark {
@@ -27,30 +29,28 @@ final class ReadBenchmark {
     private final Popularity uniform;
     private final Pattern wanted;
     private final long tip;
-    private final long blocksWithBodies;
+
     private final SplittableRandom random = new SplittableRandom(1);
 
-    ReadBenchmark(Snapshot snapshot, LedgerSettings ledger, long blocksWithBodies, Pattern wanted) {
+    ReadBenchmark(Snapshot snapshot, LedgerSettings ledger, Pattern wanted) {
         this.wanted = wanted;
         this.snapshot = snapshot;
         this.names = new Derived(ledger.seed());
         this.zipf = new Popularity(ledger, Popularity.STANDARD_EXPONENT);
         this.uniform = new Popularity(ledger, 0);
         this.tip = snapshot.header().height();
-        this.blocksWithBodies = blocksWithBodies;
     }
 
     void run() {
         time("balance, Zipf", () -> address(zipf), this::balance);
         time("balance, uniform", () -> address(uniform), this::balance);
         time("transaction, unsettled", () -> transactionAt(height(StoreBenchmark.UNSETTLED)), this::transaction);
-        time("transaction, any block", () -> transactionAt(height(blocksWithBodies)), this::transaction);
+        time(
+                "transaction, any block",
+                () -> names.paymentHash(Payments.idOf((int) height(tip - 1) - 1, random.nextInt(1000))),
+                this::transaction);
         time("transaction, absent", () -> new Hash(random.nextLong(), 1, 2, 3), this::transaction);
         time("header, any block", () -> height(tip), height -> snapshot.block(height) == null ? 0 : 1);
-        if (blocksWithBodies < tip) {
-            System.out.println("pages are not timed, since old block files have been deleted");
-            return;
-        }
         time(
                 "block page",
                 () -> snapshot.block(height(tip)),
@@ -82,21 +82,33 @@ final class ReadBenchmark {
         double[] micros = new double[ROUNDS];
         long items = 0;
         long allocated = 0;
+        int elsewhere = 0;
         for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
             List<K> keys = Stream.generate(draw).limit(KEYS).toList();
             items = 0;
+            elsewhere = 0;
             allocated = -ProcessUse.threadAllocatedBytes();
             long start = ProcessUse.threadCpuNanos();
             for (K key : keys) {
-                items += read.applyAsInt(key);
+                try {
+                    items += read.applyAsInt(key);
+                } catch (NotCoveredException e) {
+                    elsewhere++;
+                }
             }
             micros[Math.max(0, round)] = (ProcessUse.threadCpuNanos() - start) / 1e3 / KEYS;
             allocated += ProcessUse.threadAllocatedBytes();
         }
         Arrays.sort(micros);
         System.out.printf(
-                "%-30s %6.2f us (%.2f to %.2f), %5.1f items, %6d bytes allocated%n",
-                name, micros[ROUNDS / 2], micros[0], micros[ROUNDS - 1], (double) items / KEYS, allocated / KEYS);
+                "%-30s %6.2f us (%.2f to %.2f), %5.1f items, %6d bytes allocated, %3d%% not on this disk%n",
+                name,
+                micros[ROUNDS / 2],
+                micros[0],
+                micros[ROUNDS - 1],
+                (double) items / KEYS,
+                allocated / KEYS,
+                100 * elsewhere / KEYS);
     }
 
     private int balance(Address address) {

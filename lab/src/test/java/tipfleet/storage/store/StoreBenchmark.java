@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,11 +21,15 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.Folders;
+import tipfleet.protocol.shard.Owners;
 import tipfleet.runtime.os.Units;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.history.Duties;
+import tipfleet.storage.history.HistoryTiming;
+import tipfleet.storage.history.TaskStep;
 
-/** Times one store alone: importing the synthetic ledger, restarting, reading and rebuilding. See docs/storage.md. */
+/** Times one store alone: importing the synthetic ledger, restarting and reading. See docs/storage.md. */
 @Command(name = "store-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 final class StoreBenchmark implements Callable<Integer> {
     /** The default fork window, and two blocks on their way. */
@@ -40,17 +46,19 @@ final class StoreBenchmark implements Callable<Integer> {
     @Option(names = "--block-size")
     private String blockSize = "25MB";
 
-    @Option(names = "--keep-bodies", description = "Delete older block files, to fit a long run on a small disk.")
-    private int keepBodies = Integer.MAX_VALUE;
+    @Option(names = "--among", description = "Do the work of one replica in a fleet of so many.")
+    private int fleetSize = 2;
+
+    @Option(names = "--disk-budget")
+    private String diskBudget = "7.5GB";
 
     @Option(names = "--reads", description = "Time only the reads whose names match this pattern.")
     private Pattern reads = Pattern.compile("");
 
-    @Option(names = "--rebuild", description = "First wipe the base, and time its rebuild from the block files.")
-    private boolean rebuild;
-
     @Option(names = "--cold", description = "Then empty the page cache of the store's files, and time history pages.")
     private boolean cold;
+
+    private final PretendArchive archive = new PretendArchive();
 
     public static void main(String[] args) {
         System.exit(new CommandLine(new StoreBenchmark()).execute(args));
@@ -65,22 +73,12 @@ final class StoreBenchmark implements Callable<Integer> {
                 fill(store, new SyntheticLedger(ledger));
             }
         }
-        if (rebuild) {
-            Folders.delete(StoreFolder.in(directory).base());
-            long start = System.nanoTime();
-            try (BlockStore store = open()) {
-                System.out.printf(
-                        "rebuild of %d blocks: %.1f s%n", store.settledCount(), (System.nanoTime() - start) / 1e9);
-                awaitCompactions();
-            }
-        }
         long start = System.nanoTime();
         try (BlockStore store = open()) {
             System.out.printf("restart: %d ms%n", (System.nanoTime() - start) / 1_000_000);
-            awaitCompactions();
             BlockInfo tip = store.inventory().unsettled().getLast();
-            try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
-                new ReadBenchmark(snapshot, ledger, Math.min(keepBodies, tip.height()), reads).run();
+            try (Snapshot snapshot = store.pin(tip.hash())) {
+                new ReadBenchmark(snapshot, ledger, reads).run();
             }
             System.out.println("after reading: " + ProcessUse.describe());
         }
@@ -100,22 +98,22 @@ final class StoreBenchmark implements Callable<Integer> {
             // As in a replica, the first scrub brings the newest blocks back.
             store.scrub();
             BlockInfo tip = store.inventory().unsettled().getLast();
-            try (Snapshot snapshot = store.pin(tip.hash(), tip.height())) {
-                new ReadBenchmark(snapshot, ledger, tip.height(), reads).coldPages();
+            try (Snapshot snapshot = store.pin(tip.hash())) {
+                new ReadBenchmark(snapshot, ledger, reads).coldPages();
             }
         }
     }
 
     private BlockStore open() throws IOException {
-        BlockStore store = BlockStore.open(directory, StoreSettings.DEFAULT, () -> {});
+        StoreSettings usual = StoreSettings.DEFAULT;
+        HistoryTiming impatient = new HistoryTiming(System::nanoTime, Duration.ofNanos(1), Duration.ofDays(1), false);
+        StoreSettings settings = new StoreSettings(
+                Units.bytes(diskBudget), 0, usual.openFiles(), usual.mappedHeights(), usual.policy(), impatient);
+        BlockStore store = Stores.open(directory, settings, Archives.over(archive), () -> {});
         store.begin(ORIGIN);
-        for (boolean more = true; more; ) {
-            try {
-                more = store.recover();
-            } catch (IOException e) {
-                waitOut(e);
-            }
-        }
+        Owners owners = Owners.of(
+                IntStream.range(0, fleetSize).mapToObj(i -> "replica-" + i).toList());
+        store.assign(new Duties("replica-0", owners, owners.replicas()));
         return store;
     }
 
@@ -124,9 +122,9 @@ final class StoreBenchmark implements Callable<Integer> {
         Histogram encodeMicros = new Histogram(2);
         Histogram addMicros = new Histogram(2);
         Deque<BlockInfo> unsettled = new ArrayDeque<>();
-        Deque<BlockInfo> bodies = new ArrayDeque<>();
+
         long addCpu = 0;
-        long mergeCpu = 0;
+        Map<String, Long> taskCpu = new TreeMap<>();
         long bytes = 0;
         for (int count = 1; count <= blocks; count++) {
             Block block = ledger.next().toBlock();
@@ -144,64 +142,39 @@ final class StoreBenchmark implements Callable<Integer> {
             addCpu += ProcessUse.threadCpuNanos();
             addMicros.recordValue((System.nanoTime() - start) / 1000);
             unsettled.add(info);
-            bodies.add(info);
+            archive.add(info);
             if (unsettled.size() > UNSETTLED) {
-                mergeCpu -= ProcessUse.threadCpuNanos();
-                settle(store, unsettled.remove());
-                mergeCpu += ProcessUse.threadCpuNanos();
-            }
-            if (bodies.size() > keepBodies) {
-                Files.delete(store.path(bodies.remove().hash()));
+                store.settle(new Settled(store.settledCount(), unsettled.remove(), false));
+                store.evict();
+                store.upkeep().tasks().forEach(task -> taskCpu.merge(task.name(), cpuToFinish(task), Long::sum));
             }
             if (count % Math.max(1, blocks / 10) == 0) {
-                double merged = Math.max(1, store.settledCount()) * 1e6;
+                double sealed = Math.max(1, store.inventory().sealedCount()) * 1e6;
                 System.out.printf(
-                        "%d blocks of %s: CPU ms a block: add %.1f, merge %.1f, compaction %.1f; base %s; %s%n",
+                        "%d blocks of %s: CPU ms a block: add %.1f, cut %.1f, merge %.1f; runs %s, all %s; %s%n",
                         count,
                         Units.formatBytes(bytes / count),
                         addCpu / 1e6 / count,
-                        mergeCpu / merged,
-                        ProcessUse.rocksCpuNanos() / merged,
-                        Units.formatBytes(baseBytes()),
+                        taskCpu.getOrDefault("seal", 0L) / sealed,
+                        taskCpu.getOrDefault("merge", 0L) / sealed,
+                        Units.formatBytes(store.usage().runBytes()),
+                        Units.formatBytes(store.usage().usedBytes()),
                         ProcessUse.describe());
             }
         }
-        awaitCompactions();
-        System.out.printf(
-                "compaction, finished: %.1f CPU ms a block%n", ProcessUse.rocksCpuNanos() / 1e6 / store.settledCount());
         System.out.println("encode: " + percentiles(encodeMicros) + "; add: " + percentiles(addMicros));
     }
 
-    private static void settle(BlockStore store, BlockInfo block) throws IOException {
-        while (true) {
-            try {
-                store.settle(new Settled(store.settledCount(), block, false));
-                return;
-            } catch (IOException e) {
-                waitOut(e);
+    private static long cpuToFinish(Upkeep.Task task) {
+        long start = ProcessUse.threadCpuNanos();
+        try {
+            while (task.step() != TaskStep.IDLE) {
+                Thread.onSpinWait();
             }
+        } catch (IOException e) {
+            // It wanted another owner's part, which the archive only pretends to have.
         }
-    }
-
-    /** Merges are refused while compactions are behind. */
-    private static void waitOut(IOException refusal) throws IOException {
-        if (!String.valueOf(refusal.getMessage()).contains("compactions")) {
-            throw refusal;
-        }
-    }
-
-    /** Blocks come much faster here than in a fleet, so compactions have a backlog that they would not have there. */
-    private static void awaitCompactions() throws IOException {
-        for (long before = -1, now = 0; now != before; now = ProcessUse.rocksCpuNanos()) {
-            before = now;
-            LockSupport.parkNanos(500_000_000);
-        }
-    }
-
-    private long baseBytes() throws IOException {
-        return StoreFolder.list(StoreFolder.in(directory).base()).stream()
-                .mapToLong(file -> file.toFile().length())
-                .sum();
+        return ProcessUse.threadCpuNanos() - start;
     }
 
     private static String percentiles(Histogram micros) {

@@ -181,7 +181,7 @@ public record ImportPlan(
         for (Registered entry : chain.headBranch()) {
             newest = held.contains(entry.hash()) ? entry.order() : newest;
         }
-        return new Holdings(chain.lastFork(), newest, orders, complete, stock.applied());
+        return new Holdings(chain.lastFork(), newest, orders, complete, stock.sealed());
     }
 
     private static long size(Collection<BlockInfo> blocks) {

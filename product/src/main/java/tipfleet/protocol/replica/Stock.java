@@ -9,12 +9,23 @@ import tipfleet.protocol.chain.Settled;
 /**
  * What a replica's store contains.
  *
- * @param applied how many entries of the settled log it has merged or archived
+ * @param applied how many entries of the settled log it has stored, or skipped because the archive has them
  * @param unapplied the later entries that it knows of: those of the last plan, and any read from a peer. Entries that
  *     have been applied since, and repeats, do no harm
  * @param files the verified and fsynced block files that no applied entry accounts for
  * @param owed abandoned blocks whose entries were applied without their files, because no live peer had them
  * @param remembered the chain that is on its disk
+ * @param sealed how many of the applied entries the archive has
  */
 public record Stock(
-        long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed, Chain remembered) {}
+        long applied,
+        List<Settled> unapplied,
+        Set<BlockInfo> files,
+        List<BlockInfo> owed,
+        Chain remembered,
+        long sealed) {
+    /** For a store that stands in for the archive too. */
+    public Stock(long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed, Chain remembered) {
+        this(applied, unapplied, files, owed, remembered, applied);
+    }
+}

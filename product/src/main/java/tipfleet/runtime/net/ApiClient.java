@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
@@ -66,6 +67,19 @@ public final class ApiClient implements AutoCloseable {
     /** Sends any request, and reads its answer as JSON. The timeout covers the whole exchange. */
     public <T> T send(HttpRequest.Builder request, Class<T> type, Duration timeout)
             throws IOException, InterruptedException {
+        return send(request, body -> Mappers.JSON.readValue(body, type), timeout);
+    }
+
+    /** Posts bytes, and gives the answer's. */
+    public byte[] postBytes(URI uri, byte[] body, Duration timeout) throws IOException, InterruptedException {
+        return send(
+                HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofByteArray(body)),
+                bytes -> bytes,
+                timeout);
+    }
+
+    private <T> T send(HttpRequest.Builder request, Function<byte[], T> reader, Duration timeout)
+            throws IOException, InterruptedException {
         FleetId ours = fleet.get();
         if (ours != null) {
             request.setHeader(ApiServer.FLEET_HEADER, ours.toString());
@@ -75,7 +89,7 @@ public final class ApiClient implements AutoCloseable {
         HttpResponse<byte[]> response = exchange(authorized, timeout);
         try {
             if (response.statusCode() / 100 == 2) {
-                return Mappers.JSON.readValue(response.body(), type);
+                return reader.apply(response.body());
             }
             JsonNode error = Mappers.JSON.readTree(response.body()).path("error");
             throw new ApiException(

@@ -1,7 +1,6 @@
 package tipfleet.serving.replica;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -123,7 +122,7 @@ final class Fetcher {
         CompletableFuture<Void> fetch = live ? relay.fetch(block, staging) : relay.fetchOld(block, staging);
         AtomicBoolean claimed = new AtomicBoolean();
         CompletableFuture<Void> added = fetch.thenRunAsync(() -> add(block, staging, claimed), adders);
-        added.whenCompleteAsync((_, failure) -> finished(block, staging, failure), importer);
+        added.whenCompleteAsync((_, failure) -> finished(block, failure), importer);
         running.put(block.hash(), new Download(block, live, clock.getAsLong(), () -> {
             if (!claimed.getAndSet(true)) {
                 added.complete(null);
@@ -143,7 +142,7 @@ final class Fetcher {
         }
     }
 
-    private void finished(BlockInfo block, Path staging, @Nullable Throwable failure) {
+    private void finished(BlockInfo block, @Nullable Throwable failure) {
         running.remove(block.hash());
         if (failure == null && store.has(block.hash())) {
             trouble = null;
@@ -151,7 +150,7 @@ final class Fetcher {
             failed(block, failure.getCause() == null ? failure : failure.getCause());
         }
         try {
-            Files.deleteIfExists(staging);
+            store.unstage(block);
         } catch (IOException e) {
             failed(block, e);
         }

@@ -88,7 +88,7 @@ final class Gate implements TipGate {
         return view.standing();
     }
 
-    /** Pins each new tip now, because the store cannot make its snapshot once later blocks have been merged. */
+    /** Pins each new tip now, because the store cannot make its snapshot once later blocks have settled. */
     void standingChanged(Standing standing) {
         View before = view;
         List<@Nullable Admitted> pins = new ArrayList<>();
@@ -103,7 +103,7 @@ final class Gate implements TipGate {
     }
 
     private @Nullable Admitted pin(Tip tip) {
-        Snapshot snapshot = store.pin(tip.block().hash(), tip.finalHeight());
+        Snapshot snapshot = store.pin(tip.block().hash());
         return snapshot == null ? null : new Admitted(tip, snapshot);
     }
 

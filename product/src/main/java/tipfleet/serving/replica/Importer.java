@@ -2,6 +2,7 @@ package tipfleet.serving.replica;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.ledger.Hash;
@@ -30,6 +32,9 @@ import tipfleet.storage.store.Inventory;
 final class Importer implements AutoCloseable {
     /** Timeouts and retries have no timers of their own; they are noticed by the next plan. */
     private static final long REPLAN_MILLIS = 500;
+
+    /** A replica that lacks more settled blocks than this skips those that the archive has sealed. */
+    private static final int MOST_REPLAYED = 32;
 
     private static final String OTHER_FINAL_CHAIN = "its final blocks are of a history that the coordinator has lost;"
             + " keep its data folder for `tipfleet export`, and start it on an empty one";
@@ -74,8 +79,10 @@ final class Importer implements AutoCloseable {
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, LowPriority.threads("import", 0), new ThreadPoolExecutor.DiscardPolicy());
     private final Fetcher fetcher;
+    private final ArchiveFetcher archiveFetcher;
+
     private final PeerLog peerLog;
-    private final Merger merger;
+    private final SettleLoop settleLoop;
 
     private volatile Chain chain = Chain.EMPTY;
     private List<Settled> unapplied = List.of();
@@ -83,6 +90,7 @@ final class Importer implements AutoCloseable {
 
     Importer(
             BlockStore store,
+            UpkeepThreads upkeep,
             ChainFile chainFile,
             Relay relay,
             Network network,
@@ -94,18 +102,20 @@ final class Importer implements AutoCloseable {
         this.limits = limits;
         this.onProgress = onProgress;
         fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
+
+        archiveFetcher = new ArchiveFetcher(store, stalls, this::thenPlan);
         peerLog = new PeerLog(
                 network,
                 this::thenPlan,
                 page -> unapplied =
                         Stream.concat(unapplied.stream(), page.stream()).toList());
-        merger = new Merger(store, () -> thenPlan(() -> {}));
+        settleLoop = new SettleLoop(store, () -> thenPlan(upkeep::wake));
     }
 
     void start() {
-        // In this order: a thread that the merger's first news started would inherit its low priority for good.
+        // In this order: a thread that the settle loop's first news started would inherit its low priority for good.
         thread.scheduleWithFixedDelay(Lifecycle.orCrash(this::plan), 0, REPLAN_MILLIS, TimeUnit.MILLISECONDS);
-        merger.start();
+        settleLoop.start();
     }
 
     void chainChanged(Chain newest) {
@@ -122,14 +132,15 @@ final class Importer implements AutoCloseable {
     }
 
     void storeDamaged() {
-        thenPlan(merger::wake);
+        thenPlan(settleLoop::wake);
     }
 
     /** Returns when no thread of the importer uses the store any more. */
     @Override
     public void close() {
         thread.close();
-        merger.close();
+        settleLoop.close();
+        archiveFetcher.close();
         fetcher.stop().close();
     }
 
@@ -153,10 +164,11 @@ final class Importer implements AutoCloseable {
                 unapplied,
                 Set.copyOf(inventory.unsettled()),
                 inventory.damaged(),
-                chainFile.stored());
+                chainFile.stored(),
+                inventory.sealedCount());
         ImportPlan plan = ImportPlan.of(planned, stock, limits);
         if (hasOtherFinalChain(inventory, plan, planned)) {
-            merger.offer(List.of());
+            settleLoop.offer(List.of());
             onProgress.accept(new Progress(planned, null, stock.applied(), plan.retainedBytes(), 0, OTHER_FINAL_CHAIN));
             return;
         }
@@ -168,10 +180,10 @@ final class Importer implements AutoCloseable {
         // Before the coordinator has spoken, the empty chain says nothing about which files are needed.
         String discardTrouble =
                 planned.root() == null || inventory.recovering() ? null : discard(unwanted(plan, planned, inventory));
-        fetcher.want(
-                inventory.recovering() ? inventory.damaged() : plan.fetch(),
-                block -> planned.find(block.hash()) != null);
-        merger.offer(ready(plan.applicable(), stock.files()));
+        fetch(inventory.recovering() ? inventory.damaged() : plan.fetch(), planned);
+        boolean farBehind = plan.logGap() || (plan.holdings() == null && unapplied.size() > MOST_REPLAYED);
+        store.upkeep().allowSkip(farBehind ? stock.remembered().settledCount() : 0);
+        settleLoop.offer(ready(plan.applicable(), stock.files()));
         boolean readsLog = plan.logGap() && !inventory.recovering() && unapplied.size() < PeerApi.PAGE_ENTRIES;
         if (readsLog) {
             peerLog.read(stock.applied() + unapplied.size());
@@ -181,21 +193,34 @@ final class Importer implements AutoCloseable {
                         discardTrouble,
                         chainFile.trouble(),
                         fetcher.trouble(),
-                        merger.trouble(),
+                        settleLoop.trouble(),
                         readsLog ? peerLog.trouble() : null)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
         onProgress.accept(new Progress(
                 planned,
-                inventory.recovering() ? null : plan.holdings(),
+                inventory.recovering() || inventory.warming() ? null : plan.holdings(),
                 stock.applied(),
                 plan.retainedBytes(),
                 stock.owed().size(),
                 trouble));
     }
 
-    /** That takes a coordinator that lost tips and went another way without this replica. A merge cannot be undone. */
+    private void fetch(List<BlockInfo> missing, Chain planned) {
+        Set<BlockInfo> live = new HashSet<>(planned.unsettled());
+        List<BlockInfo> served = planned.blocks().stream()
+                .filter(Registered::served)
+                .map(Registered::block)
+                .toList();
+        fetcher.want(missing, live::contains);
+        archiveFetcher.want(missing.stream()
+                .filter(block -> served.contains(block) || !live.contains(block))
+                .toList());
+        store.upkeep().served(served);
+    }
+
+    /** That takes a coordinator that lost tips and went another way without this replica. Settling cannot be undone. */
     private static boolean hasOtherFinalChain(Inventory inventory, ImportPlan plan, Chain chain) {
         BlockInfo lastFinal = inventory.lastFinal();
         Chain.Root root = chain.root();

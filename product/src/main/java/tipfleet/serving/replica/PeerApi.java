@@ -12,15 +12,20 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Units;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.SlowReads;
+import tipfleet.storage.run.Search;
 import tipfleet.storage.store.BlockStore;
-import tipfleet.storage.store.DamagedDataException;
 
 /** The routes on a replica's internal port. */
 final class PeerApi {
@@ -29,6 +34,15 @@ final class PeerApi {
     private static final Logger LOG = LoggerFactory.getLogger(PeerApi.class);
     private static final Hash NO_BLOCK = new Hash(0, 0, 0, 0);
     private static final Duration REHEARSAL_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final String SEARCH = "/v1/search";
+    private static final int LONGEST_SEARCH_BYTES = 1024;
+    private static final Codec<Search> SEARCHES = new Codec<>(Search.class);
+    private static final Codec<Findings> FINDINGS = new Codec<>(Findings.class);
+    private static final Duration LOOK_UP_TIME = Duration.ofSeconds(2);
+
+    /** The answer of {@code /v1/stored}: a {@link BlockInfo}, and whether the block has settled off the final chain. */
+    record Stored(BlockHeader header, long sizeBytes, Hash digest, boolean abandoned) {}
 
     private PeerApi() {}
 
@@ -39,6 +53,10 @@ final class PeerApi {
                 throw ApiException.badRequest("from: expected 0 or more");
             }
             call.respondJson(200, store.settled(from, PAGE_ENTRIES));
+        });
+        server.route("POST", SEARCH, call -> {
+            Search search = SEARCHES.decode(call.body().readNBytes(LONGEST_SEARCH_BYTES));
+            call.respond(200, "application/cbor", FINDINGS.encode(store.search(search)));
         });
         server.route("GET", "/v1/stored/*", call -> describe(call, store, caughtUp.getAsBoolean()));
     }
@@ -58,7 +76,7 @@ final class PeerApi {
     static void rehearse(Network network, Endpoint own) {
         Thread.startVirtualThread(() -> {
             try (ApiClient api = network.apiClient()) {
-                api.get(api.uri(own, "/v1/stored/" + NO_BLOCK), BlockInfo.class, REHEARSAL_TIMEOUT);
+                api.get(api.uri(own, "/v1/stored/" + NO_BLOCK), Stored.class, REHEARSAL_TIMEOUT);
             } catch (IOException | UncheckedIOException | ApiException | InterruptedException e) {
                 LOG.debug("the internal port's rehearsal ended with {}", e.toString());
             }
@@ -71,20 +89,32 @@ final class PeerApi {
         return List.of(api.get(api.uri(peer.api(), "/v1/settled?from=" + from), Settled[].class, timeout));
     }
 
-    /** The feed takes no block without this answer, so a lost file, whose record is still here, does not withhold it. */
+    /** The client's side of {@code /v1/search}. */
+    static Findings search(ApiClient api, Endpoint peer, Search search, Duration timeout)
+            throws IOException, InterruptedException {
+        return FINDINGS.decode(api.postBytes(api.uri(peer, SEARCH), SEARCHES.encode(search), timeout));
+    }
+
+    /** A block's record is given even if its file is lost or evicted. */
     private static void describe(ApiCall call, BlockStore store, boolean caughtUp) throws IOException {
-        BlockInfo block;
+        Hash hash = call.segment(2, Hash::parse);
+        BlockInfo unsettled = store.unsettled(hash);
+        Settled entry;
         try {
-            block = store.describe(call.segment(2, Hash::parse));
-        } catch (DamagedDataException e) {
-            throw new ApiException(503, "damaged_data", "this replica cannot say: " + e.getMessage());
+            entry = unsettled == null
+                    ? SlowReads.allow(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> store.settled(hash))
+                    : null;
+        } catch (HistoryUnavailableException e) {
+            throw new ApiException(503, "history_unavailable", "this replica cannot say: " + e.getMessage());
         }
+        BlockInfo block = entry == null ? unsettled : entry.block();
         // Until it has caught up, a replica cannot tell a block that has settled since from one that was dropped.
-        if (block == null || (!caughtUp && store.isUnsettled(block.hash()))) {
+        if (block == null || (!caughtUp && entry == null)) {
             throw caughtUp
                     ? new ApiException(404, "not_found", "this replica has no such block")
                     : new ApiException(503, "catching_up", "this replica lacks part of the history");
         }
-        call.respondJson(200, block);
+        call.respondJson(
+                200, new Stored(block.header(), block.sizeBytes(), block.digest(), entry != null && entry.abandoned()));
     }
 }

@@ -2,6 +2,7 @@ package tipfleet.serving.replica;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,9 +16,18 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveLocation;
 import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.history.Duties;
+import tipfleet.storage.history.HistoryTiming;
+import tipfleet.storage.history.PeerSearch;
+import tipfleet.storage.history.TaskStep;
+import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreSettings;
+import tipfleet.storage.store.Upkeep;
 
 /**
  * A small made-up ledger, and queries about it. The compiler leaves out whatever a warm-up never reaches, and starts
@@ -31,8 +41,14 @@ final class PracticeLedger {
 
     static final long FINAL_HEIGHT = 8;
 
-    /** Merges every third block, and maps half of them. */
-    static final StoreSettings STORE = new StoreSettings(1 << 20, 80_000, Integer.MAX_VALUE, 2 * BLOCKS, BLOCKS / 2, 0);
+    /** Seals every third block, and maps half of them. */
+    private static final StoreSettings STORE = new StoreSettings(
+            Long.MAX_VALUE / 2,
+            0,
+            2 * BLOCKS,
+            BLOCKS / 2,
+            new RunPolicy(3, 0, 8, 16 << 20, 51, 16),
+            new HistoryTiming(System::nanoTime, Duration.ofSeconds(1), Duration.ofDays(1), false));
 
     private final SplittableRandom random = new SplittableRandom(0);
     private final List<Address> addresses =
@@ -55,6 +71,15 @@ final class PracticeLedger {
         }
     }
 
+    /** An empty store in that folder, with an archive of its own there. */
+    static BlockStore openStore(Path folder) throws IOException {
+        FleetId fleet = FleetId.random();
+        Archive archive =
+                new Archive(ArchiveLocation.folder(folder.resolve("archive")).open(), () -> fleet);
+        archive.mark(fleet, Duration.ofSeconds(10));
+        return BlockStore.open(folder, STORE, archive, PeerSearch.NONE, () -> {});
+    }
+
     /** Puts the ledger in an empty store, and returns its newest block. */
     BlockInfo fill(BlockStore store) throws IOException {
         store.begin(blocks.getFirst().parent());
@@ -68,6 +93,12 @@ final class PracticeLedger {
         }
         for (int sequence = 0; sequence < FINAL_HEIGHT; sequence++) {
             store.settle(new Settled(sequence, added.get(sequence), false));
+        }
+        store.assign(Duties.alone("practice"));
+        Upkeep.Task sealing = store.upkeep().tasks().getFirst();
+        TaskStep step = TaskStep.WORKED;
+        while (step != TaskStep.IDLE) {
+            step = sealing.step();
         }
         return added.getLast();
     }

@@ -7,14 +7,14 @@ import tipfleet.runtime.os.LowPriority;
  * How a replica's threads share one core. Queries and renewals run at nice 0, whose weight is 1024.
  *
  * <p>A block is a burst of work. At equal priority it takes half the core, and queries that need more than the other half
- * queue up for as long as it lasts. At these weights, with compactions running too, queries keep two thirds of the core.
+ * queue up for as long as it lasts. At these weights, with a merge running too, queries keep two thirds of the core.
  * When they saturate it, each kind of background work still gets the tenth or so that full-size blocks need.
  */
 public final class Priorities {
     /** Weight 215. */
     static final int IMPORT_NICE = 7;
 
-    /** Weight 137, the same as the store's compactions. */
+    /** Weight 137. */
     static final int MERGE_NICE = 9;
 
     /** Weight 110. */

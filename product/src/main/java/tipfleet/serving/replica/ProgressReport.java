@@ -22,12 +22,12 @@ final class ProgressReport {
         Metrics.gauge(
                 registry,
                 "tipfleet_retained_bytes",
-                "Block files that are neither merged nor archived.",
+                "Block files that have not settled here yet.",
                 () -> latest.retainedBytes());
         Metrics.gauge(
                 registry,
                 "tipfleet_replica_unapplied_blocks",
-                "Settled blocks still to be copied or merged.",
+                "Settled blocks still to be copied or stored.",
                 () -> latest.chain().settledCount() - latest.applied());
         Metrics.gauge(
                 registry,

@@ -68,7 +68,7 @@ final class Rehearsal implements WarmUp.Practice {
         parts.add(() -> Folders.delete(folder));
         deleteLeftovers(parent, Files.getOwner(folder));
         PracticeLedger ledger = new PracticeLedger();
-        BlockStore store = parts.add(BlockStore.open(folder, PracticeLedger.STORE, () -> {}));
+        BlockStore store = parts.add(PracticeLedger.openStore(folder));
         newest = ledger.fill(store);
         queries = ledger.queries(QUERIES);
         gate = new Gate(store, new AtOnce());

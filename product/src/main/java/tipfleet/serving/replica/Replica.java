@@ -26,6 +26,7 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
@@ -37,6 +38,7 @@ public final class Replica implements AutoCloseable {
 
     private final Resources parts;
     private final ReplicaSettings settings;
+    private final Membership membership;
     private final BlockStore store;
     private final ChainFile chainFile;
     private final Relay relay;
@@ -47,7 +49,13 @@ public final class Replica implements AutoCloseable {
     private final WarmUp warmUp;
     private boolean joined;
 
-    private Replica(ReplicaSettings settings, Network network, ReplicaLoops loops, WarmUp warmUp, Resources parts)
+    private Replica(
+            ReplicaSettings settings,
+            Network network,
+            Archive archive,
+            ReplicaLoops loops,
+            WarmUp warmUp,
+            Resources parts)
             throws IOException {
         this.settings = settings;
         this.parts = parts;
@@ -55,9 +63,15 @@ public final class Replica implements AutoCloseable {
         DataDirectory data = parts.add(network.openData(settings.data(), "replica"));
         Metrics.diskFree(metrics, data);
         CompletableFuture<Importer> importing = new CompletableFuture<>();
-        store = parts.add(
-                BlockStore.open(data.path(), settings.store(), () -> importing.thenAccept(Importer::storeDamaged)));
-        reportCache(metrics);
+        membership = parts.add(new Membership(settings.id(), network));
+        store = parts.add(BlockStore.open(
+                data.path(),
+                settings.store(),
+                archive,
+                membership,
+                () -> importing.thenAccept(Importer::storeDamaged)));
+        UpkeepThreads upkeep = parts.add(new UpkeepThreads(settings.id(), membership.tasks(store)));
+        HistoryMetrics.register(metrics, store, upkeep);
         chainFile = parts.add(
                 new ChainFile(data.resolve("chain"), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
@@ -72,7 +86,7 @@ public final class Replica implements AutoCloseable {
         relay = parts.add(Relay.start(
                 network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
         importer = parts.add(
-                new Importer(store, chainFile, relay, network, stalls, settings.retention(), this::progressed));
+                new Importer(store, upkeep, chainFile, relay, network, stalls, settings.retention(), this::progressed));
 
         EventLoop control = loops.control().next();
         ReplicaAddresses addresses =
@@ -92,16 +106,18 @@ public final class Replica implements AutoCloseable {
             PeerApi.rehearse(network, peerApi.endpoint());
         }
         importer.start();
+        upkeep.start();
         importing.complete(importer);
         parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
     }
 
     /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
-    public static Replica start(ReplicaSettings settings, Network network, ReplicaLoops loops, WarmUp warmUp)
+    public static Replica start(
+            ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, WarmUp warmUp)
             throws IOException {
         Resources parts = new Resources();
         try {
-            return new Replica(settings, network, loops, warmUp, parts);
+            return new Replica(settings, network, archive, loops, warmUp, parts);
         } catch (IOException | RuntimeException e) {
             parts.close();
             throw e;
@@ -119,16 +135,6 @@ public final class Replica implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-    }
-
-    private void reportCache(PrometheusRegistry metrics) {
-        Metrics.gauge(
-                metrics, "tipfleet_replica_cache_bytes", "Native memory in RocksDB's block cache.", store::cachedBytes);
-        Metrics.gauge(
-                metrics,
-                "tipfleet_replica_cache_capacity_bytes",
-                "The size at which that cache stops growing.",
-                settings.store()::cacheBytes);
     }
 
     private void progressed(Importer.Progress progress) {
@@ -158,7 +164,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public void rosterChanged(Roster roster) {
-            LOG.debug("the fleet has {} replicas", roster.replicas().size());
+            membership.rosterChanged(roster);
         }
     }
 

@@ -55,9 +55,13 @@ public final class BlockFile {
     /** The header in the file of the block with that hash. */
     public static BlockHeader header(Path file, Hash hash) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            return layout(new Frames(ByteSource.of(channel), hash, channel.size()))
-                    .header();
+            return header(ByteSource.of(channel), channel.size(), hash);
         }
+    }
+
+    /** The same, for a file of that size anywhere. */
+    public static BlockHeader header(ByteSource file, long sizeBytes, Hash hash) throws IOException {
+        return layout(new Frames(file, hash, sizeBytes)).header();
     }
 
     /** Describes the file of a block of which only the hash and digest are known. Checks only its first frame. */

@@ -28,7 +28,7 @@ final class BlockBytes implements AutoCloseable {
     BlockBytes(StoreFolder folder, StoreSettings settings) {
         mappedHeights = settings.mappedHeights();
         // Forks put more than one block at some heights.
-        mappings = new OpenFiles(block -> new MappedFile(folder.block(block)), mappedHeights + mappedHeights / 2);
+        mappings = new OpenFiles(block -> OpenFile.mapping(folder.block(block)), mappedHeights + mappedHeights / 2);
         int oldFiles = Math.ceilDiv(settings.openFiles(), DESCRIPTORS_PER_OLD_ONE);
         recentHeights = settings.openFiles() - oldFiles;
         OpenFiles.Opener channels = block -> OpenFile.channel(folder.block(block));

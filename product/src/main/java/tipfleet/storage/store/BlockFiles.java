@@ -1,6 +1,7 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -10,36 +11,90 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.NotCoveredException;
 
-/** The block files on disk, the markers of the unsettled ones, and which of them are known to be damaged. */
+/** The block files on disk, the markers of those in the window, and which of them are known to be damaged. */
 final class BlockFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BlockFiles.class);
+    private static final int USUAL_TRANSACTION_BYTES = 1024;
 
     private final StoreFolder folder;
     private final BlockBytes open;
     private final Indexes indexes;
+    private final SealedFile sealed;
+    private final Function<BlockInfo, ArchivedBlockBytes> archived;
     private final Runnable onDamage;
     private final Map<Hash, BlockInfo> damaged = new ConcurrentHashMap<>();
 
-    BlockFiles(StoreFolder folder, StoreSettings settings, Runnable onDamage) {
+    BlockFiles(
+            StoreFolder folder,
+            StoreSettings settings,
+            SealedFile sealed,
+            Function<BlockInfo, ArchivedBlockBytes> archived,
+            Runnable onDamage) {
         this.folder = folder;
         this.open = new BlockBytes(folder, settings);
         this.indexes = new Indexes(settings.mappedHeights() > 0);
+        this.sealed = sealed;
+        this.archived = archived;
         this.onDamage = onDamage;
     }
 
+    /** Reads from this disk while it has a sound file, and else from the archive, as {@link SlowReads} allows. */
     BlockFile reader(BlockInfo block) {
+        if (!isLocal(block)) {
+            return new BlockFile(block, archived.apply(block));
+        }
+        ByteSource local = open.of(block);
+        return new BlockFile(block, (position, into) -> {
+            try {
+                (isLocal(block) ? local : archived.apply(block)).read(position, into);
+            } catch (NoSuchFileException e) {
+                if (block.height() > sealed.get().catalog().topHeight()) {
+                    throw e;
+                }
+                noteFailure(block, e);
+                archived.apply(block).read(position, into);
+            }
+        });
+    }
+
+    /** A reader for which the transaction at that position is already on its way. */
+    BlockFile readerAhead(BlockInfo block, int position) {
+        if (isLocal(block)) {
+            readAhead(block, position, USUAL_TRANSACTION_BYTES);
+            return reader(block);
+        }
+        ArchivedBlockBytes bytes = archived.apply(block);
+        bytes.prefetch(position);
+        return new BlockFile(block, bytes);
+    }
+
+    BlockFile localReader(BlockInfo block) {
         return new BlockFile(block, open.of(block));
+    }
+
+    /** Whether this disk should have a file for a block that is in the window or on the final chain. */
+    boolean isStored(BlockInfo block) {
+        SealedState state = sealed.get();
+        return block.height() > state.catalog().topHeight() || state.caches(block.height());
+    }
+
+    boolean isLocal(BlockInfo block) {
+        return isStored(block) && (damaged.isEmpty() || !isDamaged(block.hash()));
     }
 
     void readAhead(BlockInfo block, long position, long length) {
@@ -48,52 +103,53 @@ final class BlockFiles implements AutoCloseable {
 
     /** The caller has its one reference. */
     IndexedBlock index(BlockInfo block) throws IOException {
-        return indexes.load(reader(block));
+        // A file that has just been added counts, even at a height that the store has skipped past.
+        if (!isLocal(block)) {
+            return indexes.load(localReader(block));
+        }
+        try {
+            return indexes.load(reader(block));
+        } catch (NotCoveredException e) {
+            throw new IOException("block " + block + " was sealed or found damaged while its index was read", e);
+        }
     }
 
-    /** Opens the marked blocks. One whose import did not finish, or that cannot be opened, is dropped. */
-    List<IndexedBlock> loadUnsettled() throws IOException {
+    /** Opens the marked blocks that are not in the log. One whose import did not finish, or is damaged, is dropped. */
+    List<IndexedBlock> loadMarked(Set<Hash> logged) throws IOException {
         List<IndexedBlock> blocks = new ArrayList<>();
         for (Path path : StoreFolder.list(folder.markers())) {
             Marker marker = Marker.parse(path.getFileName().toString());
-            IndexedBlock block = marker == null ? null : load(marker);
-            if (block == null) {
-                Files.delete(path);
-            } else {
-                blocks.add(block);
+            if (marker == null || !logged.contains(marker.hash())) {
+                IndexedBlock block = marker == null ? null : load(marker);
+                if (block == null) {
+                    Files.delete(path);
+                } else {
+                    blocks.add(block);
+                }
             }
         }
         return blocks;
     }
 
-    /** Lists the blocks that {@link #expect} recorded as damaged again. */
-    void loadMissing() throws IOException {
-        for (Path path : StoreFolder.list(folder.missing())) {
-            Settled entry = SettledRecord.decode(Files.readAllBytes(path));
-            if (entry == null || Files.exists(folder.block(entry.block().hash()))) {
-                Files.delete(path);
-            } else {
-                damaged.put(entry.block().hash(), entry.block());
-            }
-        }
-    }
-
-    /** If a settled block has no file, lists it as damaged until it is added, across restarts. */
-    void expect(Settled entry) throws IOException {
-        Path file = folder.block(entry.block().hash());
+    /** If a settled block has no file, lists it as damaged until it is added. */
+    void expect(BlockInfo block) {
+        Path file = folder.block(block.hash());
         if (!Files.exists(file)) {
-            DurableFiles.write(folder.missing(entry.block().hash()), SettledRecord.encode(entry));
-            markDamaged(entry.block(), new NoSuchFileException(file.toString()));
+            markDamaged(block, new NoSuchFileException(file.toString()));
         }
     }
 
-    /** Marks a block as unsettled. The marker is durable before the file is, so no crash leaves a file unlisted. */
+    /** Marks a block as in the window. The marker is durable before the file is, so no crash leaves a file unlisted. */
     void mark(BlockInfo block) throws IOException {
         Files.write(folder.marker(block), new byte[0]);
+        syncMarkers();
+    }
+
+    void syncMarkers() throws IOException {
         DurableFiles.sync(folder.markers());
     }
 
-    /** Needs no sync: a marker that comes back is removed again at the next start. */
+    /** Needs no sync: a marker that comes back is removed again. */
     void unmark(BlockInfo block) throws IOException {
         Files.deleteIfExists(folder.marker(block));
     }
@@ -104,23 +160,14 @@ final class BlockFiles implements AutoCloseable {
         DurableFiles.move(verified, folder.block(block.hash()));
         open.forget(block.hash());
         if (damaged.remove(block.hash()) != null) {
-            Files.deleteIfExists(folder.missing(block.hash()));
             LOG.info("the file of block {} has been replaced", block);
         }
     }
 
-    /** Durably gives the file a second name, which nothing deletes. */
-    void keep(Hash block) throws IOException {
-        DurableFiles.createDirectories(folder.kept());
-        if (Files.notExists(folder.kept(block)) && Files.exists(folder.block(block))) {
-            Files.createLink(folder.kept(block), folder.block(block));
-        }
-        DurableFiles.sync(folder.kept());
-    }
-
-    void delete(BlockInfo block) throws IOException {
-        delete(block.hash());
-        unmark(block);
+    void delete(Hash block) throws IOException {
+        Files.deleteIfExists(folder.block(block));
+        open.forget(block);
+        damaged.remove(block);
     }
 
     /** Checks a whole file against its digest, and records any damage. */
@@ -131,7 +178,7 @@ final class BlockFiles implements AutoCloseable {
             if (!isDamage(e)) {
                 throw e;
             }
-            markDamaged(block, e);
+            noteFailure(block, e);
         }
     }
 
@@ -142,12 +189,20 @@ final class BlockFiles implements AutoCloseable {
         }
     }
 
-    /** Records a failed read, and returns what the reader should throw. */
-    DamagedDataException failed(BlockInfo block, IOException cause) {
-        if (isDamage(cause)) {
+    /** Records a failed read, and returns what a query should throw. */
+    RuntimeException failed(BlockInfo block, IOException cause) {
+        if (!isLocal(block)) {
+            return new HistoryUnavailableException("cannot read block " + block + ": " + cause, cause);
+        }
+        noteFailure(block, cause);
+        return new DamagedDataException("cannot read block " + block + ": " + cause, cause);
+    }
+
+    /** A file that was evicted under its reader is not damaged. */
+    void noteFailure(BlockInfo block, IOException cause) {
+        if (isDamage(cause) && isStored(block)) {
             markDamaged(block, cause);
         }
-        return new DamagedDataException("cannot read block " + block + ": " + cause, cause);
     }
 
     boolean isDamaged(Hash block) {
@@ -187,12 +242,6 @@ final class BlockFiles implements AutoCloseable {
         }
     }
 
-    private void delete(Hash block) throws IOException {
-        Files.deleteIfExists(folder.block(block));
-        open.forget(block);
-        damaged.remove(block);
-    }
-
     private void markDamaged(BlockInfo block, IOException cause) {
         if (damaged.putIfAbsent(block.hash(), block) == null) {
             LOG.warn("the file of block {} is damaged and must be fetched again: {}", block, cause.toString());
@@ -203,6 +252,8 @@ final class BlockFiles implements AutoCloseable {
     /** An interrupt, or a failure to open such as too many open files, says nothing about the bytes. */
     private static boolean isDamage(IOException failure) {
         return failure instanceof NoSuchFileException
-                || !(failure instanceof FileSystemException || failure instanceof ClosedChannelException);
+                || !(failure instanceof FileSystemException
+                        || failure instanceof ClosedChannelException
+                        || failure instanceof InterruptedIOException);
     }
 }

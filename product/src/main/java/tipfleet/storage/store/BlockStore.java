@@ -1,7 +1,6 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,64 +13,126 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.history.DiskFullException;
+import tipfleet.storage.history.Duties;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.history.HistoryCounters;
+import tipfleet.storage.history.NotCoveredException;
+import tipfleet.storage.history.PeerSearch;
+import tipfleet.storage.history.SharedHistory;
+import tipfleet.storage.run.Search;
 
 /**
  * A replica's blocks and snapshots.
  *
  * <p>Any thread may call any method. Those that declare no {@link IOException} wait for no other thread and write
- * nothing. The store starts no threads: its owner calls {@link #recover}, {@link #settle} and {@link #scrub}, at low
- * priority. A write that finds the disk full throws {@link DiskFullException}, and can be tried again.
+ * nothing. The store runs no work by itself: its owner calls {@link #recover}, {@link #settle}, {@link #evict} and {@link
+ * #scrub}, and runs the {@link #upkeep}, at low priority. A write that finds the disk or the budget full throws {@link
+ * DiskFullException}, and can be tried again.
  */
 public final class BlockStore implements AutoCloseable {
     private final StoreFolder folder;
-    private final StoreSettings settings;
     private final Resources resources;
+    private final HistoryCounters counters = new HistoryCounters();
+    private final DiskBudget budget;
+    private final SealedFile sealedFile;
     private final BlockFiles files;
-    private final SettledLog log;
-    private final Shelf shelf;
+    private final Staging staging;
+    private final RetiredBlocks retired;
     private final Settler settler;
+    private final WindowKeeper keeper;
+    private final SharedHistory history;
+    private final SealedHistory sealed;
+    private final Archiver archiver;
+    private final Upkeep upkeep;
     private final Scrubber scrubber;
 
-    private BlockStore(StoreFolder folder, StoreSettings settings, Runnable onDamage, Resources resources)
+    private BlockStore(
+            StoreFolder folder,
+            StoreSettings settings,
+            Archive archive,
+            PeerSearch peers,
+            Runnable onDamage,
+            Resources resources)
             throws IOException {
         this.folder = folder;
-        this.settings = settings;
         this.resources = resources;
         folder.prepare();
-        log = resources.add(SettledLog.open(folder));
-        files = resources.add(new BlockFiles(folder, settings, onDamage));
-        files.loadMissing();
-        shelf = resources.add(new Shelf(files));
-        settler = resources.add(new Settler(folder, settings, files, shelf, log, onDamage));
-        settler.start();
-        scrubber = new Scrubber(shelf, settler, files);
+        ArchivedBlocks archived = new ArchivedBlocks(archive);
+        budget = new DiskBudget(folder.root(), settings.budgetBytes(), settings.reserveBytes());
+        sealedFile = new SealedFile(folder.sealed());
+        files = resources.add(new BlockFiles(
+                folder,
+                settings,
+                sealedFile,
+                block -> new ArchivedBlockBytes(block, archived, counters.archiveReads),
+                onDamage));
+        staging = new Staging(folder, budget, archived, counters);
+        retired = new RetiredBlocks(folder, archived);
+        settler = new Settler(folder, sealedFile, files, retired, budget);
+        keeper = resources.add(settler.keeper());
+        BlockUploader uploader = new BlockUploader(folder, files, archived, retired, settings.timing(), counters);
+        BlockCache cache = new BlockCache(sealedFile, files, staging, this::sealedBlock);
+        SharedHistory.Host host = new SharedHistory.Host(
+                folder.runs(), folder.staging(), budget, () -> sealedFile.get().catalog(), uploader, cache);
+        history =
+                resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
+        sealed = new SealedHistory(history, sealedFile, files);
+        archiver = new Archiver(history, settler, settings.policy());
+        upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files);
+        scrubber = new Scrubber(keeper, cache, files);
+        budget.count(
+                this::unsealedBytes,
+                () -> history.cachedBytes() + sealedFile.get().cachedBytes());
     }
 
     /**
-     * Opens or creates the store in a replica's data folder. Call {@link #recover} next.
+     * Opens or creates the store in a replica's data folder, without asking the archive. Call {@link #recover} next.
      *
-     * @param onDamage called when there is new work for {@link #recover} or a newly damaged block; it runs on
-     *     the thread that found the damage, and must not block
+     * @param onDamage called when a block is newly found damaged, on the thread that found it; it must not block
      */
-    public static BlockStore open(Path dataFolder, StoreSettings settings, Runnable onDamage) throws IOException {
+    public static BlockStore open(
+            Path dataFolder, StoreSettings settings, Archive archive, PeerSearch peers, Runnable onDamage)
+            throws IOException {
         Resources resources = new Resources();
         try {
-            return new BlockStore(StoreFolder.in(dataFolder), settings, onDamage, resources);
+            return new BlockStore(StoreFolder.in(dataFolder), settings, archive, peers, onDamage, resources);
         } catch (IOException | RuntimeException e) {
             resources.close();
             throw e;
         }
     }
 
-    /** Names the parent of the ledger's first block. Until a block has settled, nothing is held without it. */
-    public void begin(Hash origin) {
-        shelf.begin(origin);
+    public Upkeep upkeep() {
+        return upkeep;
     }
 
-    /** Where to download a block. Throws {@link DiskFullException} if it would eat into the reserve. */
+    /** Says what this replica owns. Until it is told, it cuts, downloads and evicts nothing. */
+    public void assign(Duties duties) {
+        history.assign(duties);
+    }
+
+    /** Answers a peer's search from this disk alone. */
+    public Findings search(Search search) {
+        return history.searchHere(search);
+    }
+
+    /** Names the parent of the ledger's first block. Until a block has settled, nothing is held without it. */
+    public void begin(Hash origin) {
+        keeper.begin(origin);
+    }
+
+    /** Where to download a block. Its room stays reserved until {@link #add} or {@link #unstage}. */
     public Path stagingPath(BlockInfo block) throws IOException {
-        folder.requireRoom(block.sizeBytes() + settings.reserveBytes());
-        return folder.staged(block);
+        return staging.reserve(block);
+    }
+
+    /** Deletes what there is of a download, and frees its room. */
+    public void unstage(BlockInfo block) throws IOException {
+        staging.release(block);
     }
 
     /**
@@ -82,11 +143,20 @@ public final class BlockStore implements AutoCloseable {
         try {
             // The long sync happens here, where it holds up no other import.
             DurableFiles.sync(staged);
-            shelf.add(block, staged);
+            place(block, staged);
         } catch (IOException e) {
             throw DiskFullException.classify(e);
         } finally {
-            Files.deleteIfExists(staged);
+            unstage(block);
+        }
+    }
+
+    /** Like {@link #add}, with the archive's copy. */
+    public void addFromArchive(BlockInfo block) throws IOException {
+        try (Staging.Download download = staging.download(block)) {
+            place(block, download.path());
+        } catch (IOException e) {
+            throw DiskFullException.classify(e);
         }
     }
 
@@ -97,25 +167,29 @@ public final class BlockStore implements AutoCloseable {
 
     /** Any stored block that is not known to be damaged. */
     public @Nullable BlockInfo info(Hash hash) {
-        return files.isDamaged(hash) ? null : shelf.info(hash);
+        return files.isDamaged(hash) ? null : stored(hash);
     }
 
     /**
-     * What is on record for that hash, even if its file is damaged or missing. Null means that the store has never kept
-     * such a block; while it cannot be sure of that, it throws {@link DamagedDataException}.
+     * The entry of a block that has settled, even if its file is damaged or evicted. It throws as {@link Snapshot}'s
+     * reads do.
      */
-    public @Nullable BlockInfo describe(Hash hash) {
-        Holdings before = shelf.holdings();
-        BlockInfo block = shelf.describe(hash);
-        if (block == null && (settler.isRecovering(before) || settler.isRecovering(shelf.holdings()))) {
-            throw new DamagedDataException("the store is still replaying its settled log", null);
-        }
-        return block;
+    public @Nullable Settled settled(Hash hash) {
+        Window window = keeper.window();
+        Settled entry = window.entry(hash);
+        return entry != null || window.catalog().top() == null
+                ? entry
+                : sealed.entry(hash, window.catalog().topHeight());
     }
 
-    /** Whether the block is stored, damaged or not, and no entry of the settled log has been applied for it. */
+    /** A block that is stored, damaged or not, and for which no entry of the settled log has been applied. */
+    public @Nullable BlockInfo unsettled(Hash hash) {
+        IndexedBlock block = keeper.window().unsettled().get(hash);
+        return block == null ? null : block.info();
+    }
+
     public boolean isUnsettled(Hash hash) {
-        return shelf.holdings().unsettled().containsKey(hash);
+        return unsettled(hash) != null;
     }
 
     /** Where a stored block's file is. The path never changes. */
@@ -124,49 +198,70 @@ public final class BlockStore implements AutoCloseable {
     }
 
     public Inventory inventory() {
-        Holdings holdings = shelf.holdings();
-        Map<Boolean, List<BlockInfo>> byDamage = holdings.unsettledBlocks().stream()
+        Window window = keeper.window();
+        Map<Boolean, List<BlockInfo>> byDamage = window.unsettledBlocks().stream()
                 .collect(Collectors.partitioningBy(block -> files.isDamaged(block.hash())));
         return new Inventory(
-                holdings.progress().count(),
-                holdings.progress().topBlock(),
+                window.settledCount(),
+                window.lastFinal(),
                 Objects.requireNonNull(byDamage.get(false)),
                 damaged(),
                 Objects.requireNonNull(byDamage.get(true)),
-                settler.isRecovering(holdings));
+                !window.isIndexed(),
+                window.catalog().settledCount(),
+                archiver.isWarming());
+    }
+
+    public StoreUsage usage() {
+        Window window = keeper.window();
+        return new StoreUsage(
+                budget.limitBytes(),
+                budget.usedBytes(),
+                unsealedBytes(),
+                history.cachedBytes(),
+                window.settled().size(),
+                window.catalog().topHeight(),
+                history.missingBytes(),
+                history.damagedParts());
+    }
+
+    public HistoryCounters counters() {
+        return counters;
     }
 
     /**
-     * The ledger after that block, with the accounts of every height from {@code keepHeight} up. Settling never changes
-     * what it shows. Null unless the block is the last final one or is stored with its ancestors down to the base, or if the
-     * base is already above {@code keepHeight}.
+     * The ledger after that block. Settling and sealing never change what it shows. Null unless the block is the last
+     * final one, or is stored with its ancestors down to that.
      */
-    public @Nullable Snapshot pin(Hash hash, long keepHeight) {
-        Layers layers = shelf.layers(hash, keepHeight);
-        return layers == null ? null : new PinnedSnapshot(layers, keepHeight, () -> shelf.layers(hash, keepHeight));
+    public @Nullable Snapshot pin(Hash hash) {
+        return ChainSnapshot.pin(hash, keeper, sealed, files);
     }
 
-    /** Deletes a block that will never settle. It does nothing to a settled block, or while the base is rebuilt. */
+    /** Deletes a block that will never settle. It does nothing to a settled block. */
     public void discard(Hash hash) throws IOException {
-        shelf.discard(hash, block -> !settler.mayBeLogged(block));
-    }
-
-    /** Lets the {@link Archive} find an unsettled block even after it has been discarded. */
-    public void keepForExport(Hash hash) throws IOException {
-        if (isUnsettled(hash)) {
-            files.keep(hash);
+        BlockInfo marked = unsettled(hash);
+        if (marked != null && marked.equals(cached(hash))) {
+            keeper.unmark(marked);
+        } else {
+            keeper.discard(hash, block -> !settler.mayBeLogged(block));
         }
     }
 
-    /** How many entries have been applied. After a start or damage it is low, until {@link #recover} is done. */
+    /** Sees that an unsettled block reaches the archive, even if it is discarded. */
+    public void keepForExport(Hash hash) throws IOException {
+        if (isUnsettled(hash)) {
+            retired.keep(hash);
+        }
+    }
+
+    /** How many entries have been applied or skipped. */
     public long settledCount() {
-        return shelf.holdings().progress().count();
+        return keeper.window().settledCount();
     }
 
     /**
      * Durably applies the entry whose sequence is {@link #settledCount}. A final block must have been added; an
-     * abandoned one that has not is listed as damaged in the {@link #inventory}, since its holders may all be away. After an {@link
-     * IOException} or a {@link DamagedDataException}, call {@link #recover} and try again.
+     * abandoned one that has not is listed as damaged in the {@link #inventory}, since its holders may all be away.
      */
     public void settle(Settled entry) throws IOException {
         try {
@@ -176,40 +271,29 @@ public final class BlockStore implements AutoCloseable {
         }
     }
 
-    /** Up to {@code limit} entries of the settled log. The list ends early at a damaged record. */
-    public List<Settled> settled(long from, int limit) throws IOException {
-        List<Settled> entries = new ArrayList<>();
-        for (long sequence = from; sequence >= 0 && sequence < log.count() && entries.size() < limit; sequence++) {
-            Settled entry = settler.read(sequence);
-            if (entry == null) {
-                break;
-            }
-            entries.add(entry);
-        }
-        return entries;
+    /** Up to {@code limit} entries of the settled log; none if the first is sealed, as the archive then has it. */
+    public List<Settled> settled(long from, int limit) {
+        Window window = keeper.window();
+        return from < window.catalog().settledCount()
+                ? List.of()
+                : window.settledFrom(from).stream().limit(limit).toList();
     }
 
-    /**
-     * Does one step of bringing the base and the settled log back in line after a crash or damage, from this disk
-     * alone. Returns false when they are in line, or when it needs a block that is damaged.
-     */
+    /** Does one step of loading the window after a start. Returns false when that is done, or needs a damaged block. */
     public boolean recover() throws IOException {
-        try {
-            return settler.recover();
-        } catch (IOException e) {
-            throw DiskFullException.classify(e);
-        }
+        return settler.recover();
     }
 
-    /** The native memory that the base's cache holds now; 0 while there is no open base. */
-    public long cachedBytes() {
-        BaseView base = shelf.holdings().base();
-        return base == null ? 0 : base.cachedBytes();
+    /** Makes the cache give way to the window. Call it whenever blocks have been added. */
+    public void evict() throws IOException {
+        history.trim();
     }
 
-    /** Takes one small step in the search for damage, and returns how many bytes of block files it read. */
+    /** Takes one small step in the search for damage, and returns how many bytes it read. One thread may call it. */
     public long scrub() throws IOException {
-        return scrubber.step();
+        long bytes = scrubber.step(block -> block.equals(stored(block.hash()))) + history.scrub();
+        counters.scrubbedBytes.add(bytes);
+        return bytes;
     }
 
     /** Verifies a stored block's file now, because someone else found it wrong. */
@@ -220,16 +304,56 @@ public final class BlockStore implements AutoCloseable {
         }
     }
 
-    /** Waits for a merge that is under way. Snapshots that are still pinned refuse from now on. */
+    /** Stop the upkeep first. */
     @Override
     public void close() {
         resources.close();
     }
 
+    private void place(BlockInfo block, Path verified) throws IOException {
+        if (block.height() <= sealed.catalog().topHeight()) {
+            synchronized (sealedFile) {
+                if (block.equals(cached(block.hash()))) {
+                    files.install(block, verified);
+                    return;
+                }
+            }
+        }
+        keeper.add(block, verified);
+    }
+
+    /** A block whose file should be here, as far as this disk can tell. */
+    private @Nullable BlockInfo stored(Hash hash) {
+        Window window = keeper.window();
+        IndexedBlock unsettled = window.unsettled().get(hash);
+        if (unsettled != null) {
+            return unsettled.info();
+        }
+        Settled logged = window.entry(hash);
+        return logged == null ? cached(hash) : logged.block();
+    }
+
+    private @Nullable BlockInfo cached(Hash hash) {
+        try {
+            Settled entry = sealed.entry(hash, sealed.catalog().topHeight());
+            return entry == null || entry.abandoned() || !files.isStored(entry.block()) ? null : entry.block();
+        } catch (NotCoveredException e) {
+            return null;
+        }
+    }
+
+    private BlockInfo sealedBlock(long height) {
+        return sealed.block(height);
+    }
+
+    private long unsealedBytes() {
+        return keeper.bytes() + retired.bytes();
+    }
+
     private List<BlockInfo> damaged() {
         List<BlockInfo> damaged = new ArrayList<>();
         for (BlockInfo block : files.damaged()) {
-            if (block.equals(shelf.info(block.hash())) || settler.mayBeLogged(block)) {
+            if (block.equals(stored(block.hash())) || settler.mayBeLogged(block)) {
                 damaged.add(block);
             } else {
                 // A late reader of a block that has been discarded.

@@ -3,9 +3,10 @@ package tipfleet.storage.store;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
+import tipfleet.storage.run.References;
 
 /**
- * A block that is not in the base yet, and so is searched through its own index. Only the holder of a reference may read
+ * A block of the window, which is searched through its own index. Only the holder of a reference may read
  * that: see {@link Indexes}.
  */
 record IndexedBlock(BlockFile file, BlockIndex index, References references, Runnable onUnused)

@@ -6,9 +6,10 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
+import tipfleet.storage.run.References;
 
 /**
- * Memory for the indexes of blocks that are not in the base. An index lives for a minute or two. On the heap that is
+ * Memory for the indexes of the window's blocks. An index lives for a minute or two. On the heap that is
  * long enough to be promoted, so dead ones would fill the old generation, and only a long pause would clear it.
  *
  * <p>Reading an index that has been freed throws; it cannot crash the process or give a wrong answer.

@@ -11,7 +11,9 @@ import tipfleet.protocol.chain.BlockInfo;
  * @param unsettled the undamaged blocks that have not settled, lowest first
  * @param damaged blocks whose files must be fetched and added again, lowest first
  * @param damagedUnsettled those of them that have not settled, and so may never be needed
- * @param recovering whether this disk's settled log has yet to be replayed, after a start or damage
+ * @param recovering whether the indexes of settled blocks have yet to be loaded, after a start
+ * @param sealedCount how many of the settled entries the archive has
+ * @param warming whether balances are still being downloaded, after a start from the archive
  */
 public record Inventory(
         long settledCount,
@@ -19,4 +21,6 @@ public record Inventory(
         List<BlockInfo> unsettled,
         List<BlockInfo> damaged,
         List<BlockInfo> damagedUnsettled,
-        boolean recovering) {}
+        boolean recovering,
+        long sealedCount,
+        boolean warming) {}

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.protocol.ledger.Hash;
 
 /**
- * A bounded set of open block files. Any of them may be closed at any moment, and a reader then opens it again, so
- * nobody counts references. The one opened longest ago goes first: opening a busy file again costs only microseconds.
+ * A bounded set of open block files. Any of them may be closed at any moment, and a reader then opens it again.
+ * The one opened longest ago goes first: opening a busy file again costs only microseconds.
  */
 final class OpenFiles implements AutoCloseable {
     private final Opener opener;

@@ -1,83 +1,100 @@
 package tipfleet.storage.store;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.DurableFiles;
+import tipfleet.storage.run.SettledRecord;
 
 /**
- * The settled entries, as records of one size in one file. With the block files it is the store's source of truth.
- *
- * <p>Any thread may read; one at a time may write. It is not a {@code FileChannel}, which an interrupt of one reader
- * would close for all.
+ * The settled entries that are not sealed yet, as records of one size in one file. It is read once, at the start. Sealed
+ * entries stay in it until it is next rewritten. One thread at a time may use it.
  */
-final class SettledLog implements AutoCloseable {
-    private final RandomAccessFile file;
-    private volatile long count;
+final class SettledLog {
+    private static final Logger LOG = LoggerFactory.getLogger(SettledLog.class);
 
-    private SettledLog(RandomAccessFile file) throws IOException {
-        this.file = file;
-        count = file.length() / SettledRecord.BYTES;
+    private final Path path;
+    private long records;
+
+    /** False while the file may have a bad record or a gap, after which an appended entry would be lost. */
+    private boolean sound;
+
+    SettledLog(Path path) {
+        this.path = path;
     }
 
-    static SettledLog open(StoreFolder folder) throws IOException {
-        SettledLog log = new SettledLog(new RandomAccessFile(folder.log().toFile(), "rw"));
-        try {
-            DurableFiles.sync(folder.root());
-            // A process that was killed may have left its last record unsynced; a power loss, torn.
-            log.file.getFD().sync();
-            if (log.count > 0 && log.read(log.count - 1) == null) {
-                log.truncate(log.count - 1);
+    /** Every undamaged entry in a log's file, which another process may be writing. */
+    static List<Settled> read(Path path) throws IOException {
+        List<Settled> entries = new ArrayList<>();
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
+            byte[] record = new byte[SettledRecord.BYTES];
+            while (in.readNBytes(record, 0, record.length) == record.length) {
+                Optional.ofNullable(SettledRecord.decode(record)).ifPresent(entries::add);
             }
-            return log;
-        } catch (IOException | RuntimeException e) {
-            log.close();
-            throw e;
+        } catch (NoSuchFileException e) {
+            return List.of();
+        }
+        return entries;
+    }
+
+    /** Picks from what was read the entries that follow on from that sequence. The rest must come from a peer. */
+    List<Settled> resume(List<Settled> read, long from) throws IOException {
+        List<Settled> kept = new ArrayList<>();
+        read.stream().filter(entry -> entry.sequence() == from + kept.size()).forEachOrdered(kept::add);
+        if (!read.isEmpty() && read.getLast().sequence() >= from + kept.size()) {
+            LOG.warn("dropping the settled log from entry {} on, which is damaged", from + kept.size());
+        }
+        records = read.size();
+        if (!read.isEmpty()) {
+            // A process that was killed may have left its last record unsynced.
+            DurableFiles.sync(path);
+            sound = Files.size(path) == records * SettledRecord.BYTES
+                    && read.getLast().sequence() + 1 == from + kept.size();
+        }
+        return List.copyOf(kept);
+    }
+
+    /** Durably adds an entry after those that are not sealed. */
+    void append(List<Settled> unsealed, Settled entry) throws IOException {
+        if (!sound) {
+            rewrite(unsealed);
+        }
+        sound = false;
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
+            for (ByteBuffer record = ByteBuffer.wrap(SettledRecord.encode(entry)); record.hasRemaining(); ) {
+                file.write(record);
+            }
+            file.force(false);
+        }
+        records++;
+        sound = true;
+    }
+
+    /** Drops the sealed entries once they are half of the file, so that a long log is not copied for each segment. */
+    void trim(List<Settled> unsealed) throws IOException {
+        if (records >= 2L * unsealed.size()) {
+            rewrite(unsealed);
         }
     }
 
-    /** Opens a log that another process may be writing. */
-    static SettledLog openForReading(Path path) throws IOException {
-        return new SettledLog(new RandomAccessFile(path.toFile(), "r"));
-    }
-
-    long count() {
-        return count;
-    }
-
-    /** Null if the record is damaged or absent. */
-    synchronized @Nullable Settled read(long sequence) throws IOException {
-        byte[] bytes = new byte[SettledRecord.BYTES];
-        file.seek(sequence * SettledRecord.BYTES);
-        Settled entry = file.read(bytes) == bytes.length ? SettledRecord.decode(bytes) : null;
-        return entry != null && entry.sequence() == sequence ? entry : null;
-    }
-
-    /** Durably appends the next entry, or writes an earlier one again. */
-    void write(Settled entry) throws IOException {
-        if (entry.sequence() > count) {
-            throw new IllegalArgumentException("entry " + entry.sequence() + " cannot follow " + count + " entries");
-        }
-        synchronized (this) {
-            file.seek(entry.sequence() * SettledRecord.BYTES);
-            file.write(SettledRecord.encode(entry));
-        }
-        file.getFD().sync();
-        count = Math.max(count, entry.sequence() + 1);
-    }
-
-    void truncate(long newCount) throws IOException {
-        synchronized (this) {
-            count = newCount;
-            file.setLength(newCount * SettledRecord.BYTES);
-        }
-        file.getFD().sync();
-    }
-
-    @Override
-    public synchronized void close() throws IOException {
-        file.close();
+    private void rewrite(List<Settled> entries) throws IOException {
+        sound = false;
+        ByteBuffer bytes = ByteBuffer.allocate(entries.size() * SettledRecord.BYTES);
+        entries.forEach(entry -> bytes.put(SettledRecord.encode(entry)));
+        DurableFiles.write(path, bytes.array());
+        records = entries.size();
+        sound = true;
     }
 }

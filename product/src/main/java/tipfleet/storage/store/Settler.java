@@ -1,259 +1,161 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
-import tipfleet.runtime.os.Folders;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.Segment;
 
 /**
- * Writes the settled log and the base, and repairs each from the other.
- *
- * <p>An entry goes through three steps: it is synced to the log, it is merged into the base with the rest of its {@link
- * Batch}, and its block's marker is removed. So the base is never ahead of an undamaged log, and whatever it lacks after a
- * restart or a wipe is replayed from this disk.
+ * Moves blocks through the window. An entry is synced to the log and then applied. When a catalog accounts for it, the
+ * catalog is stored, and only then is the entry dropped and its file released, so a start can finish what a crash cut short.
  */
-final class Settler implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
+final class Settler {
+    /** The indexes of this much take about 500 MB. A longer window is sealed in part before it is served from. */
+    private static final long LARGEST_INDEXED_BYTES = 16_000_000_000L;
 
-    /** Room for RocksDB's manifest and options files. A table is under a third of the size of its blocks, as a rule. */
-    private static final long SPARE_BYTES = 1 << 20;
-
-    private final StoreFolder folder;
-    private final StoreSettings settings;
-    private final BlockFiles files;
-    private final Shelf shelf;
     private final SettledLog log;
-    private final Runnable onDamage;
-    private final ConcurrentSkipListSet<Long> damagedRecords = new ConcurrentSkipListSet<>();
-    private volatile long loggedAtOpening;
-    private @Nullable Base base;
-    private boolean closed;
+    private final SealedFile sealed;
+    private final BlockFiles files;
+    private final RetiredBlocks retired;
+    private final WindowKeeper keeper;
 
-    Settler(
-            StoreFolder folder,
-            StoreSettings settings,
-            BlockFiles files,
-            Shelf shelf,
-            SettledLog log,
-            Runnable onDamage) {
-        this.folder = folder;
-        this.settings = settings;
+    /** The entry that is being written to the log. Its block must not be discarded. */
+    private volatile @Nullable Settled logging;
+
+    Settler(StoreFolder folder, SealedFile sealed, BlockFiles files, RetiredBlocks retired, DiskBudget budget)
+            throws IOException {
+        this.sealed = sealed;
         this.files = files;
-        this.shelf = shelf;
-        this.log = log;
-        this.onDamage = onDamage;
-    }
-
-    /** Opens the base. On a full disk the store starts without one, and {@link #recover} tries again. */
-    synchronized void start() throws IOException {
-        try {
-            reopen();
-        } catch (DiskFullException e) {
-            LOG.warn("the store is waiting for disk space: {}", e.getMessage());
+        this.retired = retired;
+        log = new SettledLog(folder.log());
+        Catalog catalog = sealed.get().catalog();
+        List<Settled> read = SettledLog.read(folder.log());
+        release(read.stream()
+                .filter(entry -> entry.sequence() < catalog.settledCount())
+                .toList());
+        keeper = new WindowKeeper(files, budget, catalog, log.resume(read, catalog.settledCount()));
+        if (catalog.top() == null) {
+            retireStrays(folder);
         }
     }
 
+    WindowKeeper keeper() {
+        return keeper;
+    }
+
+    /** Does nothing if a catalog has taken the store past the entry meanwhile. */
     synchronized void settle(Settled entry) throws IOException {
-        requireOpen();
-        Progress progress = shelf.holdings().progress();
-        if (base == null || base.isDamaged() || base.needsReopening() || progress.count() > log.count()) {
-            throw new DamagedDataException("the store must recover before it settles more", null);
+        Window window = keeper.window();
+        if (entry.sequence() < window.catalog().settledCount()) {
+            return;
         }
-        progress.after(entry);
-        Settled logged = entry.sequence() < log.count() ? log.read(entry.sequence()) : null;
-        if (logged != null && !logged.equals(entry)) {
-            throw new IllegalArgumentException("entry " + entry + " contradicts the stored " + logged);
-        }
-        makeRoom(base);
-        mergeSome(base);
-        if (logged == null) {
-            if (!entry.abandoned()
-                    && !entry.block().equals(shelf.info(entry.block().hash()))) {
-                throw new IllegalArgumentException("block " + entry.block() + " has not been added");
-            }
-            log.write(entry);
-        }
-        apply(entry);
+        requireNext(entry, window);
+        logging = entry;
+        log.append(window.settled(), entry);
+        keeper.settle(entry);
+        logging = null;
     }
 
-    synchronized boolean recover() throws IOException {
-        requireOpen();
-        if (base == null || base.isDamaged() || base.needsReopening()) {
-            reopen();
-            return true;
-        }
-        long applied = shelf.holdings().progress().count();
-        Long record = applied > log.count() ? Long.valueOf(log.count()) : damagedRecords.pollFirst();
-        if (record != null) {
-            repairRecord(record, applied);
-            return true;
-        }
-        if (applied == log.count()) {
-            return false;
-        }
-        Settled next = read(applied);
-        if (next == null) {
-            return true;
-        }
-        try {
-            // Only as much as it must: after a restart, the replica does not serve until the replay is over.
-            makeRoom(base);
-            apply(next);
-            return true;
-        } catch (DamagedDataException e) {
-            return false;
-        }
-    }
-
-    /** An entry of the log. Null if its record is damaged, which {@link #recover} will then mend. */
-    @Nullable
-    Settled read(long sequence) throws IOException {
-        Settled entry = log.read(sequence);
-        if (entry == null && sequence < log.count() && damagedRecords.add(sequence)) {
-            LOG.warn("entry {} of the settled log is damaged", sequence);
-            onDamage.run();
-        }
-        return entry;
-    }
-
-    boolean isRecovering(Holdings holdings) {
-        BaseView view = holdings.base();
-        return view == null || !view.isSound() || holdings.progress().count() < Math.min(loggedAtOpening, log.count());
-    }
-
-    /** Whether a block that is not in the base might be in the log all the same. */
     boolean mayBeLogged(BlockInfo block) {
-        Holdings holdings = shelf.holdings();
-        BaseView view = holdings.base();
-        long applied = holdings.progress().count();
-        long pending = log.count() - applied;
-        if (view == null || !view.isSound() || pending > 1) {
-            return true;
+        Settled entry = logging;
+        return entry != null && entry.block().equals(block);
+    }
+
+    /** Loads one index that the window lacks. Returns false if none is left, or none can be loaded yet. */
+    boolean recover() throws IOException {
+        List<BlockInfo> left = keeper.window().unindexed();
+        BlockInfo next = left.stream()
+                .filter(block -> !files.isDamaged(block.hash()))
+                .findFirst()
+                .orElse(null);
+        if (next == null || left.stream().mapToLong(BlockInfo::sizeBytes).sum() > LARGEST_INDEXED_BYTES) {
+            return false;
         }
         try {
-            Settled next = pending == 1 ? log.read(applied) : null;
-            return pending == 1 && (next == null || next.block().hash().equals(block.hash()));
-        } catch (IOException e) {
-            return true;
+            keeper.index(next);
+        } catch (DamagedFileException | NoSuchFileException e) {
+            files.noteFailure(next, e);
         }
+        return true;
     }
 
-    @Override
-    public synchronized void close() throws IOException {
-        closed = true;
-        closeBase();
-    }
-
-    private void makeRoom(Base into) throws IOException {
-        while (shelf.holdings().batch().isOverfull(settings.batchBytes())) {
-            mergeSome(into);
+    /** Takes a newer catalog. If that is beyond the log, the store skips ahead to it, and gives up its settled blocks. */
+    synchronized void adopt(Catalog catalog) throws IOException {
+        Window window = keeper.window();
+        List<Settled> passed = window.settled().stream()
+                .filter(entry -> entry.sequence() < catalog.settledCount())
+                .toList();
+        boolean skips = catalog.settledCount() > window.settledCount();
+        if (!skips && !passed.isEmpty() && !passed.getLast().equals(catalog.top())) {
+            throw new IOException("the archive has sealed " + catalog.top() + ", and this replica has settled "
+                    + passed.getLast() + "; keep its data folder for `tipfleet export`, and start it on an empty one");
         }
+        synchronized (sealed) {
+            List<BlockInfo> cached = skips ? List.of() : new Segment(passed).finalBlocks();
+            SealedState next = sealed.get().with(catalog).plus(cached);
+            sealed.store(next);
+            sealed.set(next);
+            keeper.adopt(catalog);
+        }
+        release(passed);
+        log.trim(keeper.window().settled());
     }
 
-    /**
-     * A merge goes a step further with each entry. In one piece it would keep settling waiting for a minute on a busy
-     * core, and the blocks that piled up would stop the imports.
-     */
-    private void mergeSome(Base into) throws IOException {
-        if (!into.isMerging()) {
-            Batch batch = shelf.holdings().batch();
-            if (!batch.isFull(settings.batchBytes())) {
-                return;
+    private void release(List<Settled> entries) throws IOException {
+        for (Settled entry : entries) {
+            if (entry.abandoned() || !sealed.get().caches(entry.block().height())) {
+                retire(entry.block().hash());
             }
-            batch.finalBlocks().forEach(block -> requireUndamaged(block.info()));
-            folder.requireRoom(batch.bytes() / 3 + SPARE_BYTES);
-            into.beginMerge(batch);
+            files.unmark(entry.block());
         }
-        Batch merged = into.continueMerge(settings.namesPerStep());
-        if (merged != null) {
-            shelf.advance(
-                    into.view(), merged.entries().stream().map(Settled::block).toList());
-        }
+        files.syncMarkers();
     }
 
-    private void apply(Settled entry) throws IOException {
-        if (entry.abandoned()) {
-            shelf.expect(entry);
-            shelf.settle(entry, null);
-        } else {
-            try (IndexedBlock block = indexed(entry.block())) {
-                shelf.settle(entry, block);
-            }
-        }
+    private void retire(Hash block) throws IOException {
+        retired.keep(block);
+        files.delete(block);
     }
 
-    /** With a reference for the caller. */
-    private IndexedBlock indexed(BlockInfo block) {
-        IndexedBlock loaded = shelf.holdings().unsettled().get(block.hash());
-        if (loaded != null && loaded.info().equals(block) && loaded.tryRetain()) {
-            return loaded;
-        }
-        requireUndamaged(block);
-        try {
-            return files.index(block);
-        } catch (IOException e) {
-            throw files.failed(block, e);
-        }
-    }
-
-    private void requireUndamaged(BlockInfo block) {
-        if (files.isDamaged(block.hash())) {
-            throw new DamagedDataException("block " + block + " must be fetched again", null);
-        }
-    }
-
-    /** The base or the batch has a copy of each record that has been applied. Without one, the rest must come from a peer. */
-    private void repairRecord(long sequence, long applied) throws IOException {
-        BaseView view = shelf.holdings().base();
-        Settled batched = shelf.holdings().batch().entry(sequence);
-        if (batched != null) {
-            log.write(batched);
-        } else if (sequence < applied && view != null) {
-            try {
-                log.write(Objects.requireNonNull(view.entry(sequence)));
-            } catch (DamagedDataException e) {
-                damagedRecords.add(sequence);
-                if (view.isSound()) {
-                    throw e;
+    /** If the file {@code sealed} or the log was lost, there are block files that nothing accounts for. */
+    private void retireStrays(StoreFolder folder) throws IOException {
+        Set<Hash> known = keeper.window().blocks().stream().map(BlockInfo::hash).collect(Collectors.toSet());
+        for (Path subfolder : Files.exists(folder.blocks()) ? StoreFolder.list(folder.blocks()) : List.<Path>of()) {
+            for (Path file : StoreFolder.list(subfolder)) {
+                Hash hash = StoreFolder.hashOf(file);
+                if (hash != null && !known.contains(hash)) {
+                    retire(hash);
                 }
             }
-        } else if (sequence < log.count() && log.read(sequence) == null) {
-            LOG.warn("dropping the settled log from entry {} on; those entries must come from a peer", sequence);
-            log.truncate(sequence);
         }
     }
 
-    private void reopen() throws IOException {
-        if (base != null && base.isDamaged()) {
-            closeBase();
-            Folders.delete(folder.base());
-        } else if (base != null) {
-            // An open base can still be read. Give it up only when opening it again is likely to work.
-            folder.requireRoom(SPARE_BYTES);
-            closeBase();
+    private static void requireNext(Settled entry, Window window) {
+        if (entry.sequence() != window.settledCount()) {
+            throw new IllegalArgumentException(
+                    "entry " + entry.sequence() + " cannot follow " + window.settledCount() + " entries");
         }
-        base = Base.open(folder, settings, files, onDamage);
-        loggedAtOpening = log.count();
-        shelf.adopt(base.view());
-    }
-
-    private void closeBase() throws IOException {
-        shelf.advance(null, List.of());
-        if (base != null) {
-            base.close();
-            base = null;
+        BlockInfo block = entry.block();
+        BlockInfo top = window.lastFinal();
+        IndexedBlock stored = window.unsettled().get(block.hash());
+        if (entry.abandoned()) {
+            return;
         }
-    }
-
-    private void requireOpen() throws IOException {
-        if (closed) {
-            throw new IOException("the store is closed");
+        if (top != null && (!block.parent().equals(top.hash()) || block.height() != top.height() + 1)) {
+            throw new IllegalArgumentException("block " + block + " does not extend the final block " + top);
+        }
+        if (stored == null || !stored.info().equals(block)) {
+            throw new IllegalArgumentException("block " + block + " has not been added");
         }
     }
 }

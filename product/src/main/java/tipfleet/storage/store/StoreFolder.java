@@ -6,22 +6,22 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Folders;
-import tipfleet.runtime.os.Units;
 
 /**
  * Where a store keeps things.
  *
  * <pre>
- * blocks/XX/HASH.block            every stored block; XX is the hash's last byte
- * unsettled/HASH.DIGEST.SIZE      an empty marker for each block that is not in the base, so a start lists only these
- * missing/HASH                    the record of an abandoned block that settled before its file arrived
- * kept/HASH.block                 a second name for a served block that the coordinator may have forgotten
+ * blocks/XX/HASH.block            the window's blocks, and cached sealed ones; XX is the hash's last byte
+ * unsettled/HASH.DIGEST.SIZE      an empty marker for each block of the window, so a start lists only these
+ * kept/HASH.block                 served blocks that wait only for the archive to have them
  * settled.log
- * base/                           RocksDB; it can be rebuilt from the log and the block files
+ * sealed                          the catalog, and which sealed blocks are cached
+ * runs/RUN.INDEX                  cached parts
  * staging/                        unfinished files; emptied at each start
  * </pre>
  */
@@ -32,7 +32,10 @@ record StoreFolder(Path root) {
 
     void prepare() throws IOException {
         DurableFiles.createDirectories(markers());
-        DurableFiles.createDirectories(missing());
+        DurableFiles.createDirectories(kept());
+        // Release 0.4.0 worked these out from the log and the block files.
+        Folders.delete(root.resolve("base"));
+        Folders.delete(root.resolve("missing"));
         DurableFiles.createDirectories(staging());
         for (Path unfinished : list(staging())) {
             Folders.delete(unfinished);
@@ -59,14 +62,6 @@ record StoreFolder(Path root) {
         return markers().resolve(Marker.of(block).toString());
     }
 
-    Path missing() {
-        return root.resolve("missing");
-    }
-
-    Path missing(Hash hash) {
-        return missing().resolve(hash.toString());
-    }
-
     Path kept() {
         return root.resolve("kept");
     }
@@ -79,8 +74,12 @@ record StoreFolder(Path root) {
         return root.resolve("settled.log");
     }
 
-    Path base() {
-        return root.resolve("base");
+    Path sealed() {
+        return root.resolve("sealed");
+    }
+
+    Path runs() {
+        return root.resolve("runs");
     }
 
     Path staging() {
@@ -91,13 +90,10 @@ record StoreFolder(Path root) {
         return staging().resolve(Marker.of(block).toString());
     }
 
-    void requireRoom(long bytes) throws IOException {
-        long free = root.toFile().getUsableSpace();
-        if (free < bytes) {
-            throw new DiskFullException(
-                    "%s has %s free and needs %s".formatted(root, Units.formatBytes(free), Units.formatBytes(bytes)),
-                    null);
-        }
+    /** The block that a file's name stands for, if any. */
+    static @Nullable Hash hashOf(Path file) {
+        String name = file.getFileName().toString();
+        return name.matches("0x[0-9a-f]{64}\\.block") ? Hash.parse(name.substring(0, name.indexOf('.'))) : null;
     }
 
     static List<Path> list(Path folder) throws IOException {

@@ -1,5 +1,2 @@
-/**
- * A replica's disk: block files, the settled log, and a RocksDB base that indexes the settled blocks. A snapshot is a
- * chain of unsettled block files over the base, so a fork costs nothing and snapshots survive restarts.
- */
+/** A replica's window of recent block files, the snapshots over it, and its handing of settled blocks to history. */
 package tipfleet.storage.store;

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +26,9 @@ import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.history.PeerSearch;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
@@ -111,7 +114,7 @@ class DroppedBlockTest {
         BlockInfo tip = Stores.add(store, names.child(first, 5));
         Stores.addAndSettle(store, first, false);
         store.close();
-        store = open.add(BlockStore.open(data, Stores.TINY, () -> {}));
+        store = open.add(BlockStore.open(data, Stores.TINY, Archives.inMemory(), PeerSearch.NONE, () -> {}));
         assertThat(store.inventory().recovering()).isTrue();
         GrowingChain chain = new GrowingChain(1);
         chain.offer(served);
@@ -160,6 +163,13 @@ class DroppedBlockTest {
                 open.add(Relay.start(network, 0, loops.next(), new FetcherTest.NoFiles(), new PrometheusRegistry()));
         ChainFile chainFile = open.add(new ChainFile(data.resolve("chain"), store, () -> {}));
         return open.add(new Importer(
-                store, chainFile, relay, network, new Stalls(null), ImportPlan.Limits.DEFAULT, progress::set));
+                store,
+                new UpkeepThreads("replica", List.of()),
+                chainFile,
+                relay,
+                network,
+                new Stalls(null),
+                ImportPlan.Limits.DEFAULT,
+                progress::set));
     }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
@@ -53,11 +54,13 @@ class GateTest implements Gate.Confirmer {
     }
 
     @Test
-    void theOutgoingTipIsServedUntilItIsDroppedAlthoughMergingHasBegun() throws IOException {
+    void theOutgoingTipIsServedUntilItIsDroppedAlthoughLaterBlocksHaveSettled() throws IOException {
         serve(Timing.NEVER, outgoing);
         serve(Timing.NEVER, outgoing, chosen);
         Stores.addAndSettle(store, first, false);
-        assertThat(store.pin(outgoing.block().hash(), outgoing.finalHeight())).isNull();
+        store.settle(new Settled(1, outgoing.block(), false));
+        store.settle(new Settled(2, chosen.block(), false));
+        assertThat(store.pin(outgoing.block().hash())).isNull();
 
         polled = new Confirmation.Confirmed(outgoing);
         gate.admit(admissions::add);

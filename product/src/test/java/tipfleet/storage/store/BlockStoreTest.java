@@ -24,10 +24,17 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.history.DiskFullException;
+import tipfleet.storage.history.HistoryTiming;
+import tipfleet.storage.history.NotCoveredException;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunPolicy;
 
 class BlockStoreTest {
     private final RandomBlocks names = new RandomBlocks(1, 8, 100);
@@ -62,11 +69,11 @@ class BlockStoreTest {
             int pins = 0;
             while (!done.get() || pins == 0) {
                 ListLedger model = new ListLedger(chain.subList(0, newest.get() + 1));
-                long keepHeight = model.tip().height() - 1;
-                try (Snapshot snapshot = store.pin(model.tip().hash(), keepHeight)) {
+
+                try (Snapshot snapshot = store.pin(model.tip().hash())) {
                     if (snapshot != null) {
-                        model.checks(snapshot, keepHeight, names, List.of(), new Random(pins++))
-                                .forEach(Runnable::run);
+                        model.checks(snapshot, names, List.of(), new Random(pins++))
+                                .forEach(check -> Stores.waiting(check).run());
                     }
                 }
             }
@@ -83,6 +90,7 @@ class BlockStoreTest {
                         store.settle(
                                 new Settled(i - 3, store.info(chain.get(i - 3).hash()), false));
                     }
+                    Stores.work(store);
                 }
             } finally {
                 done.set(true);
@@ -95,28 +103,16 @@ class BlockStoreTest {
     }
 
     @Test
-    void aPinIsRefusedOnceTheAccountsThatItMustKeepHaveBeenMergedOver() throws IOException {
-        Stores.addAndSettle(store, first, false);
-        Stores.add(store, second);
-
-        assertThat(store.pin(second.hash(), first.height() - 1)).isNull();
-        try (Snapshot snapshot = store.pin(second.hash(), first.height())) {
-            assertThatThrownBy(() -> snapshot.account(names.addresses.getFirst(), first.height() - 1))
-                    .isInstanceOf(IllegalArgumentException.class);
-        }
-    }
-
-    @Test
     void aSnapshotThatOutlivesItsPinsOrItsStoreRefusesRatherThanCrashing() throws IOException {
         Stores.addAndSettle(store, first, false);
-        Snapshot released = store.pin(first.hash(), first.height());
+        Snapshot released = store.pin(first.hash());
         released.close();
         assertThat(released.tryRetain()).isFalse();
         assertThatThrownBy(() -> released.block(first.hash())).isInstanceOf(IllegalStateException.class);
 
-        try (Snapshot orphaned = store.pin(first.hash(), first.height())) {
+        try (Snapshot orphaned = store.pin(first.hash())) {
             store.close();
-            assertThatThrownBy(() -> orphaned.block(first.hash())).isInstanceOf(DamagedDataException.class);
+            assertThatThrownBy(() -> orphaned.ethereum(first.header())).isInstanceOf(DamagedDataException.class);
         }
     }
 
@@ -124,7 +120,7 @@ class BlockStoreTest {
     void anInterruptedReaderHarmsNobodyElse() throws IOException {
         Stores.add(store, first);
         Stores.add(store, names.block(1000, Stores.ORIGIN, 1)); // The first block is now too old to be mapped.
-        try (Snapshot snapshot = store.pin(first.hash(), 0)) {
+        try (Snapshot snapshot = store.pin(first.hash())) {
             Thread.currentThread().interrupt();
             assertThatThrownBy(() -> snapshot.transactions(first.header(), 0, 5))
                     .isInstanceOf(DamagedDataException.class);
@@ -174,7 +170,7 @@ class BlockStoreTest {
     void aDiskBelowItsReserveTakesNoNewBlockButKeepsServingAndSettling() throws IOException {
         BlockInfo stored = Stores.add(store, first);
         store.close();
-        store = BlockStore.open(data, Stores.TINY.withReserveBytes(Long.MAX_VALUE / 2), () -> {});
+        store = Stores.open(data, Stores.TINY.withDisk(1L << 32, Long.MAX_VALUE / 2), Archives.inMemory(), () -> {});
 
         assertThatThrownBy(() -> Stores.add(store, second)).isInstanceOf(DiskFullException.class);
         store.settle(new Settled(0, stored, false));
@@ -182,26 +178,12 @@ class BlockStoreTest {
     }
 
     @Test
-    void aSecondOpenFailsAndWipesNothing() throws IOException {
-        Stores.addAndSettle(store, first, false);
-
-        assertThatThrownBy(() -> Stores.open(data)).hasMessageContaining("lock");
-
-        Stores.addAndSettle(store, second, false);
-        assertThat(Stores.holds(store, second.hash())).isTrue();
-    }
-
-    @Test
-    void aStartClearsUnfinishedDownloadsAndLeavesNoCopyOfTheNativeLibrary() throws IOException {
+    void aStartClearsUnfinishedDownloads() throws IOException {
         Path staged = Files.writeString(store.stagingPath(EncodedBlock.of(first).info()), "half");
         store.close();
         store = Stores.open(data);
 
         assertThat(staged).doesNotExist();
-        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
-                .filteredOn(line -> line.contains("librocksdbjni"))
-                .isNotEmpty()
-                .allMatch(line -> line.endsWith("(deleted)"));
     }
 
     @Test
@@ -212,7 +194,7 @@ class BlockStoreTest {
             chain.add(names.child(chain.getLast(), 2));
         }
         Stores.add(store, chain.getLast());
-        try (Snapshot snapshot = store.pin(chain.getLast().hash(), Long.MAX_VALUE)) {
+        try (Snapshot snapshot = store.pin(chain.getLast().hash())) {
             chain.forEach(block ->
                     assertThat(snapshot.transactions(block.header(), 0, 10)).isEqualTo(ListLedger.transactions(block)));
         }
@@ -230,7 +212,7 @@ class BlockStoreTest {
         }
         store.close();
         StoreFolder folder = StoreFolder.in(data);
-        try (BlockFiles files = new BlockFiles(folder, new StoreSettings(1, 1, 1, 64, 0, 0), () -> {})) {
+        try (BlockFiles files = files(64, 0)) {
             for (BlockInfo block : chain.reversed()) {
                 files.reader(block).ethereum();
             }
@@ -247,7 +229,7 @@ class BlockStoreTest {
     @Test
     void aReadAfterClosingLeavesNoFileOpen() throws IOException {
         Stores.add(store, first);
-        BlockFiles files = new BlockFiles(StoreFolder.in(data), new StoreSettings(1, 1, 1, 1, 0, 0), () -> {});
+        BlockFiles files = files(1, 0);
         BlockFile reader = files.reader(store.info(first.hash()));
         store.close();
         files.close();
@@ -262,12 +244,12 @@ class BlockStoreTest {
         store.close();
         var address = first.accounts().getFirst().address();
         Key account = Key.of(address);
-        try (BlockFiles files = new BlockFiles(StoreFolder.in(data), Stores.TINY, () -> {})) {
-            Shelf shelf = new Shelf(files);
-            IndexedBlock indexed = shelf.holdings().unsettled().get(block.hash());
+        try (BlockFiles files = files(3, 4)) {
+            WindowKeeper keeper = new WindowKeeper(files, new DiskBudget(data, 1, 0), Catalog.EMPTY, List.of());
+            IndexedBlock indexed = keeper.window().unsettled().get(block.hash());
             assertThat(indexed.tryRetain()).isTrue();
 
-            shelf.close();
+            keeper.close();
             files.index(block).close();
             assertThat(indexed.index().account(account, address)).isNotNull();
 
@@ -278,16 +260,18 @@ class BlockStoreTest {
         }
     }
 
-    @Test
-    void rocksDbNeitherRewritesTheBaseOnATimerNorDeletesTablesOnAReadersThread() throws IOException {
-        Path inEffect = StoreFolder.list(StoreFolder.in(data).base()).stream()
-                .filter(file -> file.getFileName().toString().startsWith("OPTIONS-"))
-                .toList()
-                .getLast();
-
-        assertThat(Files.readAllLines(inEffect))
-                .map(String::strip)
-                .contains("ttl=0", "periodic_compaction_seconds=0", "avoid_unnecessary_blocking_io=true");
+    private BlockFiles files(int descriptors, int mappedHeights) throws IOException {
+        StoreFolder folder = StoreFolder.in(data);
+        StoreSettings settings =
+                new StoreSettings(1, 0, descriptors, mappedHeights, RunPolicy.DEFAULT, HistoryTiming.DEFAULT);
+        return new BlockFiles(
+                folder,
+                settings,
+                new SealedFile(folder.sealed()),
+                _ -> {
+                    throw new NotCoveredException();
+                },
+                () -> {});
     }
 
     private static Block emptied(Block block) {

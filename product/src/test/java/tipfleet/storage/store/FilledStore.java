@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.storage.blockfile.RandomBlocks;
 
-/** A store that holds some blocks, of which most have settled and many are merged, when a fault strikes. */
+/** A store that holds some blocks, of which most have settled and many are sealed, when a fault strikes. */
 public final class FilledStore implements BiConsumer<Path, Runnable> {
     private static final int BLOCKS = 20;
     private static final int SETTLED = 16;
@@ -35,25 +35,25 @@ public final class FilledStore implements BiConsumer<Path, Runnable> {
                     Stores.add(store, block);
                 }
             }
+            Stores.work(store);
             fault.run();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Whether a store in that folder, with no peer, has a base, holds the last block and answers as the model does. */
+    /** Whether a store in that folder, with no peer, has sealed history, holds the last block and answers as the model does. */
     public boolean isKeptIn(Path data) throws IOException {
-        try (BlockStore store = BlockStore.open(data, Stores.TINY, () -> {})) {
-            boolean hadBase = store.settledCount() > 0;
-            Stores.recover(store);
-            try (Snapshot snapshot = store.pin(chain.getLast().hash(), SETTLED)) {
+        try (BlockStore store = Stores.open(data)) {
+
+            try (Snapshot snapshot = store.pin(chain.getLast().hash())) {
                 if (snapshot == null) {
                     return false;
                 }
                 new ListLedger(chain)
-                        .checks(snapshot, SETTLED, names, chain, new Random(1))
-                        .forEach(Runnable::run);
-                return hadBase && store.settledCount() == SETTLED;
+                        .checks(snapshot, names, chain, new Random(1))
+                        .forEach(check -> Stores.waiting(check).run());
+                return store.inventory().sealedCount() > 0 && store.settledCount() == SETTLED;
             }
         }
     }

@@ -40,8 +40,7 @@ record ListLedger(List<Block> chain) {
     }
 
     /** One check for each kind of question about each name, so that a caller can run them apart. */
-    List<Runnable> checks(
-            Snapshot snapshot, long keepHeight, RandomBlocks names, Collection<Block> known, Random random) {
+    List<Runnable> checks(Snapshot snapshot, RandomBlocks names, Collection<Block> known, Random random) {
         List<StoredTransaction> all = newestFirst();
         List<Runnable> checks = new ArrayList<>();
         checks.add(() -> {
@@ -62,7 +61,7 @@ record ListLedger(List<Block> chain) {
                             .orElse(null)));
         }
         for (Address address : names.addresses) {
-            long height = random.nextLong(keepHeight, tip().height() + 1);
+            long height = random.nextLong(chain.getFirst().height(), tip().height() + 1);
             checks.add(() -> assertThat(snapshot.account(address)).isEqualTo(account(address, tip().height())));
             checks.add(() -> assertThat(snapshot.account(address, height)).isEqualTo(account(address, height)));
             checks.add(() -> checkHistory(snapshot, address, all, random));
@@ -81,8 +80,7 @@ record ListLedger(List<Block> chain) {
 
     private void checkHistory(Snapshot snapshot, Address address, List<StoredTransaction> all, Random random) {
         List<StoredTransaction> expected = all.stream()
-                .filter(each -> address.equals(each.transaction().from())
-                        || address.equals(each.transaction().to()))
+                .filter(each -> each.transaction().parties().contains(address))
                 .toList();
         int limit = 1 + random.nextInt(60);
         List<StoredTransaction> paged = new ArrayList<>();
@@ -101,6 +99,14 @@ record ListLedger(List<Block> chain) {
                 .isEqualTo(expected.stream()
                         .filter(each -> each.block().height() < height
                                 || (each.block().height() == height && each.index() < index))
+                        .limit(limit)
+                        .toList());
+
+        List<StoredTransaction> above = new ArrayList<>();
+        snapshot.history(address, Long.MAX_VALUE, 0, height, limit, above::add);
+        assertThat(above)
+                .isEqualTo(expected.stream()
+                        .filter(each -> each.block().height() > height)
                         .limit(limit)
                         .toList());
     }

@@ -24,7 +24,7 @@ class MappedFileTest {
         byte[] into = new byte[512];
         int rounds = 50;
         int refused = 0;
-        try (MappedFile file = new MappedFile(path)) {
+        try (OpenFile file = OpenFile.mapping(path)) {
             Stores.truncate(path, KEPT);
             for (int round = 0; round < rounds; round++) {
                 for (int position = 0; position < KEPT - into.length; position++) {
@@ -42,14 +42,14 @@ class MappedFileTest {
 
     @Test
     void aReadAfterUnmappingAsksForTheFileToBeOpenedAgain() throws IOException {
-        MappedFile file = new MappedFile(Files.write(folder.resolve("block"), new byte[10]));
+        OpenFile file = OpenFile.mapping(Files.write(folder.resolve("block"), new byte[10]));
         file.close();
         assertThatThrownBy(() -> file.read(0, new byte[1])).isInstanceOf(ClosedChannelException.class);
     }
 
     @Test
     void anEmptyFileIsDamaged() throws IOException {
-        try (MappedFile file = new MappedFile(Files.createFile(folder.resolve("block")))) {
+        try (OpenFile file = OpenFile.mapping(Files.createFile(folder.resolve("block")))) {
             assertThatThrownBy(() -> file.read(0, new byte[1])).isInstanceOf(DamagedFileException.class);
         }
     }

@@ -25,22 +25,6 @@ final class ProcessUse {
         return THREADS.getCurrentThreadAllocatedBytes();
     }
 
-    /** The CPU time of RocksDB's flush and compaction threads. */
-    static long rocksCpuNanos() throws IOException {
-        long total = 0;
-        for (Path task : StoreFolder.list(SELF.resolve("task"))) {
-            try {
-                if (Files.readString(task.resolve("comm")).startsWith("rocksdb")) {
-                    total += Long.parseLong(
-                            Files.readString(task.resolve("schedstat")).split(" ", -1)[0]);
-                }
-            } catch (NoSuchFileException e) {
-                // A thread of the JVM has ended; RocksDB's never do.
-            }
-        }
-        return total;
-    }
-
     static List<Path> openFiles() throws IOException {
         List<Path> files = new ArrayList<>();
         for (Path descriptor : StoreFolder.list(SELF.resolve("fd"))) {

@@ -1,7 +1,6 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,19 +19,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
-import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.run.SettledRecord;
 
-/** Six settled blocks and three unsettled ones, on a disk that goes bad. */
+/** Six sealed blocks, two more that are settled and three unsettled ones, on a disk that goes bad. */
 class StoreDamageTest {
-    private static final int SETTLED = 6;
+    private static final int SETTLED = 8;
 
     private final RandomBlocks names = new RandomBlocks(1, 20, 600);
     private final Random random = new Random(1);
     private final List<Block> chain = new ArrayList<>();
     private final List<Settled> log = new ArrayList<>();
+    private final FakeObjectStore bucket = new FakeObjectStore();
+    private final Archive archive = Archives.over(bucket);
     private final AtomicInteger reports = new AtomicInteger();
 
     @TempDir
@@ -44,7 +48,7 @@ class StoreDamageTest {
     @BeforeEach
     void fill() throws IOException {
         folder = StoreFolder.in(data);
-        store = Stores.open(data, reports::incrementAndGet);
+        store = Stores.open(data, Stores.TINY, archive, reports::incrementAndGet);
         while (chain.size() < SETTLED + 3) {
             chain.add(chain.isEmpty() ? names.block(1, Stores.ORIGIN, 80) : names.child(chain.getLast(), 80));
             BlockInfo info = Stores.add(store, chain.getLast());
@@ -53,7 +57,8 @@ class StoreDamageTest {
                 store.settle(log.getLast());
             }
         }
-        assertThat(tables()).as("some blocks are in the base").isNotEmpty();
+        Stores.work(store);
+        assertThat(store.inventory().sealedCount()).isEqualTo(6);
     }
 
     @AfterEach
@@ -89,7 +94,7 @@ class StoreDamageTest {
 
         scrubEverything();
 
-        assertThat(store.inventory().damaged()).extracting(BlockInfo::height).containsExactly(1L, 4L, 9L);
+        assertThat(store.inventory().damaged()).extracting(BlockInfo::height).containsExactly(1L, 4L, 11L);
     }
 
     @Test
@@ -102,81 +107,57 @@ class StoreDamageTest {
     }
 
     @Test
-    void aDamagedBaseIsRebuiltFromThisDiskAndAnOldPinCarriesOn() throws IOException {
-        restartAfter(() -> {});
+    void damagedRunsAreAnsweredFromTheArchiveAndFetchedAgain() throws IOException {
         try (Snapshot snapshot = pinTip()) {
-            for (Path table : tables()) {
-                // Opening has put the first data block in the cache.
-                Stores.flipBit(table, Files.size(table) / 2);
-            }
-            assertThat(refusals(snapshot)).isPositive();
-            assertThat(reports).hasValue(1);
-            assertThat(store.inventory().recovering()).isTrue();
-            assertThat(Stores.holds(store, tip().hash())).isFalse();
-
-            while (store.recover()) {
-                refusals(snapshot);
-                store.discard(chain.get(2).hash());
+            assertThat(refusals(snapshot)).isZero();
+            List<Path> parts = StoreFolder.list(folder.runs());
+            for (Path part : parts) {
+                Stores.flipBit(part, random.nextLong(Files.size(part)));
             }
             assertThat(refusals(snapshot)).isZero();
-            assertWhole();
+            scrubEverything();
+            assertThat(store.usage().damagedParts()).isPositive();
+
+            Stores.work(store);
+            bucket.setAway(true);
+            assertThat(refusals(snapshot)).isZero();
         }
     }
 
-    /** A process that is out of descriptors fails in the same place, and nothing reopens the base after that. */
     @Test
-    void aTableThatCouldNotBeOpenedForAMomentFailsNoLaterHistory() throws IOException {
-        // Opening the base opens only its first few tables.
-        while (tables().size() < 4) {
-            settleOneMore();
-        }
-        store.close();
-        Key sender = Key.of(chain.getFirst().transactions().getFirst().from());
-        Path away = data.resolve("away");
-        List<Long> heights = new ArrayList<>();
-        try (BlockFiles files = new BlockFiles(folder, Stores.TINY, () -> {});
-                Base base = Base.open(folder, Stores.TINY, files, () -> {});
-                BaseView view = base.view()) {
-            Runnable history = () -> view.history(sender, tip().height(), 1, (height, _) -> heights.add(height));
-            Files.move(folder.base(), away);
-            assertThatThrownBy(history::run).isInstanceOf(DamagedDataException.class);
-            Files.move(away, folder.base());
+    void runsThatAreCutShortWithTheArchiveAwayAreRefusedAndNeverReadAsEmpty() throws IOException {
+        try (Snapshot snapshot = pinTip()) {
+            assertThat(refusals(snapshot)).isZero();
+            bucket.setAway(true);
+            for (Path part : StoreFolder.list(folder.runs())) {
+                Stores.truncate(part, 0);
+            }
 
-            history.run();
+            assertThat(refusals(snapshot)).isPositive();
         }
-        assertThat(heights).endsWith(1L);
     }
 
     @Test
-    void aMergeThatMeetsADamagedBlockHalfWayStartsAgainOnceItIsReplaced() throws IOException {
-        Path table = folder.staging().resolve("batch.sst");
-        store.close();
-        store = BlockStore.open(data, Stores.tiny(1), () -> {});
-        Stores.recover(store);
+    void aCutThatMeetsADamagedBlockSealsNothingUntilItIsReplaced() throws IOException {
         settleOneMore();
-        assertThat(table).exists();
-        Block merging = chain.get(SETTLED - 1);
-        Stores.truncate(store.path(merging.hash()), 2000);
+        Stores.truncate(store.path(chain.get(SETTLED - 1).hash()), 2000);
 
-        assertThatThrownBy(this::settleOneMore).isInstanceOf(DamagedDataException.class);
-        assertThat(table).doesNotExist();
+        Stores.work(store);
+        assertThat(store.inventory().sealedCount()).isEqualTo(6);
 
         healFromPeer();
+        assertThat(store.inventory().sealedCount()).isEqualTo(9);
         assertWhole();
     }
 
     @Test
-    void aRebuildWaitsForADamagedBlockAndThenFinishes() throws IOException {
-        Block lost = chain.get(2);
-        restartAfter(() -> {
-            Folders.delete(folder.base());
-            Files.delete(store.path(lost.hash()));
-        });
-        assertThat(store.inventory().settledCount()).isEqualTo(2);
+    void aStartWaitsForADamagedBlockOfTheWindowAndThenFinishes() throws IOException {
+        Block lost = chain.get(SETTLED - 2);
+        restartAfter(() -> Files.delete(store.path(lost.hash())));
+
         assertThat(store.inventory().recovering()).isTrue();
         assertThat(store.inventory().damaged()).extracting(BlockInfo::hash).containsExactly(lost.hash());
-        assertThat(store.settled(0, 100)).isEqualTo(log);
-        assertThatThrownBy(() -> store.describe(chain.get(3).hash())).isInstanceOf(DamagedDataException.class);
+        assertThat(Stores.holds(store, tip().hash())).isFalse();
 
         Stores.add(store, lost);
         Stores.recover(store);
@@ -184,29 +165,22 @@ class StoreDamageTest {
     }
 
     @Test
-    void aDamagedOrLostLogIsMendedFromTheBase() throws IOException {
-        Stores.flipBit(folder.log(), 2L * SettledRecord.BYTES + 30);
-        assertThat(store.settled(0, 100)).isEqualTo(log.subList(0, 2));
-        assertThat(reports).hasValue(1);
-        Stores.recover(store);
-        assertWhole();
+    void whatADamagedLogLacksComesFromAPeer() throws IOException {
+        restartAfter(() -> Stores.flipBit(folder.log(), SettledRecord.BYTES + 30));
 
-        restartAfter(() -> Files.delete(folder.log()));
-        assertThat(store.settled(0, 100)).isNotEmpty().isEqualTo(log.subList(0, (int) store.settledCount()));
-        for (Settled unmerged : log.subList((int) store.settledCount(), SETTLED)) {
-            store.settle(unmerged);
-        }
+        assertThat(store.inventory().settledCount()).isEqualTo(7);
+        assertThat(store.inventory().recovering()).isFalse();
+
+        healFromPeer();
+        restartAfter(() -> {});
         assertWhole();
     }
 
     @Test
-    void whatNeitherTheLogNorTheBaseHasComesFromAPeer() throws IOException {
-        restartAfter(() -> {
-            Folders.delete(folder.base());
-            Stores.flipBit(folder.log(), 2L * SettledRecord.BYTES + 30);
-        });
-        assertThat(store.inventory().settledCount()).isEqualTo(2);
-        assertThat(store.inventory().recovering()).isFalse();
+    void aStoreThatLostItsCatalogStartsFromTheArchiveAndCountsEveryFile() throws IOException {
+        long used = store.usage().usedBytes();
+        restartAfter(() -> Files.delete(folder.sealed()));
+        assertThat(store.usage().usedBytes()).isEqualTo(used);
 
         healFromPeer();
         assertWhole();
@@ -237,8 +211,8 @@ class StoreDamageTest {
         restartAfter(() -> {});
         assertThat(store.inventory().damaged()).containsExactly(info);
         assertThat(store.has(rival.hash())).isFalse();
-        assertThat(store.describe(rival.hash())).isEqualTo(info);
-        assertThat(store.describe(Stores.ORIGIN)).isNull();
+        assertThat(store.settled(rival.hash())).isEqualTo(log.getLast());
+        assertThat(store.settled(Stores.ORIGIN)).isNull();
 
         Stores.add(store, rival);
         restartAfter(() -> {});
@@ -266,7 +240,7 @@ class StoreDamageTest {
 
     private void damageSomeFile() throws IOException {
         List<Path> files;
-        try (Stream<Path> all = Files.walk(random.nextBoolean() ? folder.base() : folder.root())) {
+        try (Stream<Path> all = Files.walk(random.nextBoolean() ? folder.runs() : folder.root())) {
             files = all.filter(Files::isRegularFile).sorted().toList();
         }
         Path file = files.get(random.nextInt(files.size()));
@@ -281,6 +255,8 @@ class StoreDamageTest {
     /** What a replica does with its peers' help: fetches what is damaged or absent, and settles what they have. */
     private void healFromPeer() throws IOException {
         for (int attempt = 0; attempt < 2; attempt++) {
+            store.upkeep().allowSkip(log.size());
+            Stores.work(store);
             Stores.recover(store);
             for (Block block : chain) {
                 if (!store.has(block.hash())) {
@@ -291,11 +267,17 @@ class StoreDamageTest {
             while (store.settledCount() < log.size()) {
                 store.settle(log.get((int) store.settledCount()));
             }
+            for (BlockInfo stale : store.inventory().unsettled()) {
+                if (stale.height() <= SETTLED) {
+                    store.discard(stale.hash());
+                }
+            }
+            Stores.work(store);
         }
     }
 
     private void scrubEverything() throws IOException {
-        for (int i = 0; i < chain.size(); i++) {
+        for (int i = 0; i < 40; i++) {
             store.scrub();
         }
     }
@@ -306,7 +288,8 @@ class StoreDamageTest {
         assertThat(inventory.unsettled()).hasSize(3);
         assertThat(inventory.damaged()).isEmpty();
         assertThat(inventory.recovering()).isFalse();
-        assertThat(store.settled(0, 100)).isEqualTo(log);
+        assertThat(store.settled(inventory.sealedCount(), 100))
+                .isEqualTo(log.subList((int) inventory.sealedCount(), log.size()));
         try (Snapshot snapshot = pinTip()) {
             assertThat(refusals(snapshot)).isZero();
         }
@@ -314,31 +297,23 @@ class StoreDamageTest {
 
     /** Asks everything. A wrong answer fails the test; a refusal is counted. */
     private int refusals(Snapshot snapshot) {
-        int refusals = 0;
-        for (Runnable check : new ListLedger(chain).checks(snapshot, chain.size() - 3, names, chain, random)) {
-            try {
-                check.run();
-            } catch (DamagedDataException e) {
-                refusals++;
-            }
-        }
-        return refusals;
+        return Stores.count(
+                new ListLedger(chain)
+                        .checks(snapshot, names, chain, random).stream()
+                                .map(Stores::waiting)
+                                .toList(),
+                DamagedDataException.class,
+                HistoryUnavailableException.class);
     }
 
     private void restartAfter(Stores.Action whileStopped) throws IOException {
         store.close();
         whileStopped.run();
-        store = Stores.open(data, reports::incrementAndGet);
-    }
-
-    private List<Path> tables() throws IOException {
-        return StoreFolder.list(folder.base()).stream()
-                .filter(file -> file.toString().endsWith(".sst"))
-                .toList();
+        store = Stores.open(data, Stores.TINY, archive, reports::incrementAndGet);
     }
 
     private Snapshot pinTip() {
-        return store.pin(tip().hash(), chain.size() - 3);
+        return store.pin(tip().hash());
     }
 
     private Block tip() {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,15 +25,17 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.Folders;
-import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.testing.CrashableDisk;
 import tipfleet.testing.Mutant;
 import tipfleet.testing.Mutant.Edit;
 
-/** The store against {@link ListLedger}, over random fork trees, merges, restarts and crashes at each step of a write. */
+/** The store against {@link ListLedger}, over random fork trees, sealing, restarts and power cuts at any step of a write. */
 class StoreModelTest {
-    private static final int STEPS = 70;
+    private static final int STEPS = 110;
 
     @Property(tries = 12, seed = "20270105", shrinking = ShrinkingMode.OFF)
     void everySnapshotEqualsTheModelWhateverHappensToTheStore(@ForAll long seed) {
@@ -42,20 +43,16 @@ class StoreModelTest {
     }
 
     @Example
-    void mergingABlockBeforeItIsFinalIsCaught() {
-        assertCaught(new Edit("storage.store.Settler", "into.beginMerge(batch);", """
-                var blocks = new java.util.ArrayList<>(batch.finalBlocks());
-                shelf.holdings().unsettled().values().stream()
-                        .filter(block -> block.info().parent().equals(batch.progress().topBlock().hash()))
-                        .min(java.util.Comparator.comparing(block -> block.info().hash()))
-                        .ifPresent(blocks::add);
-                into.beginMerge(new Batch(batch.entries(), blocks, batch.progress()));
-                """));
+    void readingRunsThatAreNewerThanTheSnapshotIsCaught() {
+        assertCaught(new Edit(
+                "storage.store.ChainSnapshot",
+                "Math.min(finalHeight, sealed.catalog().topHeight())",
+                "sealed.catalog().topHeight()"));
     }
 
     @Example
-    void mergingUnderAReaderThatNeedsTheOlderBaseIsCaught() {
-        assertCaught(new Edit("storage.store.BaseView", ".setSnapshot(snapshot)", ""));
+    void aBalanceFromAboveTheHeightThatWasAskedIsCaught() {
+        assertCaught(new Edit("storage.store.SealedHistory", "state.height() > height", "false"));
     }
 
     private static void assertCaught(Edit bug) {
@@ -78,7 +75,7 @@ class StoreModelTest {
 
         private static void tell(long seed) throws IOException {
             Path scratch = Files.createTempDirectory("store-model");
-            try (Run run = new Run(seed, scratch)) {
+            try (Trial run = new Trial(seed, scratch)) {
                 for (int step = 0; step < STEPS; step++) {
                     run.step();
                 }
@@ -89,33 +86,34 @@ class StoreModelTest {
         }
     }
 
-    private record Pin(Snapshot snapshot, ListLedger model, long keepHeight) {}
+    private record Pin(Snapshot snapshot, ListLedger model) {}
 
-    private static final class Run implements AutoCloseable {
+    private static final class Trial implements AutoCloseable {
         private final Random random;
         private final RandomBlocks names;
-        private final Path scratch;
+        private final CrashableDisk disk;
+        private final Archive archive = Archives.inMemory();
         private final long firstHeight;
         private final Map<Hash, Block> known = new LinkedHashMap<>();
         private final List<Block> open = new ArrayList<>();
         private final Set<Hash> stored = new HashSet<>();
+        private final Set<Hash> discarded = new HashSet<>();
         private final List<Settled> log = new ArrayList<>();
         private final List<Pin> pins = new ArrayList<>();
         private Hash top = Stores.ORIGIN;
-        private Path data;
+
         private BlockStore store;
 
-        Run(long seed, Path scratch) throws IOException {
+        Trial(long seed, Path scratch) throws IOException {
             this.random = new Random(seed);
-            this.names = new RandomBlocks(seed, 12, 200);
-            this.scratch = scratch;
+            this.names = new RandomBlocks(seed, 12, 200).withTransfers();
+            this.disk = new CrashableDisk(scratch);
             this.firstHeight = pick(List.of(0L, 1L, 19_000_000L, Long.MAX_VALUE - 1000));
-            this.data = Files.createTempDirectory(scratch, "data");
-            this.store = Stores.open(data);
+            this.store = open();
         }
 
         void step() throws IOException {
-            int choice = random.nextInt(20);
+            int choice = random.nextInt(23);
             if (choice < 8 || open.isEmpty()) {
                 publish();
             } else if (choice < 10) {
@@ -125,7 +123,12 @@ class StoreModelTest {
             } else if (choice < 18) {
                 pin();
             } else if (choice < 19) {
-                restartIn(data);
+                close();
+                store = open();
+            } else if (choice < 21) {
+                Stores.work(store);
+            } else if (choice < 22) {
+                crash(() -> Stores.work(store), 60);
             } else if (!pins.isEmpty()) {
                 Pin pin = pins.remove(random.nextInt(pins.size()));
                 check(pin);
@@ -152,7 +155,7 @@ class StoreModelTest {
                 stored.add(block.hash());
                 return;
             }
-            crash(() -> Stores.add(store, block), List.of("unsettled", "blocks"));
+            crash(() -> Stores.add(store, block), 10);
             if (store.has(block.hash())) {
                 stored.add(block.hash());
             }
@@ -173,6 +176,7 @@ class StoreModelTest {
                     } else {
                         store.discard(block.hash());
                         stored.remove(block.hash());
+                        discarded.add(block.hash());
                         open.remove(block);
                     }
                 }
@@ -185,7 +189,7 @@ class StoreModelTest {
             }
             Settled entry = new Settled(log.size(), EncodedBlock.of(block).info(), abandoned);
             if (random.nextInt(6) == 0) {
-                crash(() -> store.settle(entry), List.of("base", "unsettled", "settled.log"));
+                crash(() -> store.settle(entry), 6);
             }
             if (store.settledCount() == entry.sequence()) {
                 store.settle(entry);
@@ -194,65 +198,70 @@ class StoreModelTest {
             open.remove(block);
         }
 
-        /** Restarts on a disk that has only the first few of a write's steps, each of which changes one part. */
-        private void crash(Stores.Action write, List<String> partsInOrder) throws IOException {
-            Path image = Files.createTempDirectory(scratch, "data");
-            Stores.copy(data, image);
-            write.run();
-            int done = random.nextInt(partsInOrder.size() + 1);
-            for (String part : partsInOrder.subList(0, done)) {
-                Path target = StoreFolder.in(image).root().resolve(part);
-                Folders.delete(target);
-                Stores.copy(StoreFolder.in(data).root().resolve(part), target);
+        /** Restarts after a power cut at one of the write's first changes, or just after it. */
+        private void crash(Stores.Action write, int changes) throws IOException {
+            releasePins();
+            disk.losePowerAfter(random.nextInt(changes));
+            try {
+                write.run();
+            } catch (IOException e) {
+                assertThat(disk.hasLostPower()).isTrue();
             }
-            if (done < partsInOrder.size()) {
-                byte[] torn = new byte[random.nextBoolean() ? SettledRecord.BYTES : 17];
-                Files.write(StoreFolder.in(image).log(), torn, StandardOpenOption.APPEND);
+            store.close();
+            disk.crash(random);
+            store = open();
+            // Deletions are not synced, so discarded blocks may be back.
+            for (Hash hash : discarded) {
+                store.discard(hash);
             }
-            restartIn(image);
         }
 
-        private void restartIn(Path folder) throws IOException {
-            close();
-            data = folder;
-            store = Stores.open(folder);
+        private BlockStore open() throws IOException {
+            return Stores.open(disk.root(), Stores.TINY, archive, () -> {});
         }
 
         private void pin() {
             Block block = random.nextInt(8) == 0 && known.containsKey(top) ? known.get(top) : pick(open);
-            long keepHeight = random.nextLong(topHeight(), block.height() + 1);
-            Snapshot snapshot = store.pin(block.hash(), keepHeight);
+
+            Snapshot snapshot = store.pin(block.hash());
             assertThat(snapshot != null).isEqualTo(isHeld(block));
             if (snapshot != null) {
-                pins.add(new Pin(snapshot, new ListLedger(chainTo(block)), keepHeight));
+                pins.add(new Pin(snapshot, new ListLedger(chainTo(block))));
                 check(pins.getLast());
             }
         }
 
         private void check(Pin pin) {
             pin.model()
-                    .checks(pin.snapshot(), pin.keepHeight(), names, known.values(), random)
-                    .forEach(Runnable::run);
+                    .checks(pin.snapshot(), names, known.values(), random)
+                    .forEach(check -> Stores.waiting(check).run());
         }
 
         private void checkHoldings() throws IOException {
             assertThat(store.settledCount()).isEqualTo(log.size());
-            assertThat(store.settled(0, Integer.MAX_VALUE)).isEqualTo(log);
+            int sealed = (int) store.inventory().sealedCount();
+            assertThat(store.settled(sealed, Integer.MAX_VALUE)).isEqualTo(log.subList(sealed, log.size()));
             assertThat(store.inventory().damaged()).isEmpty();
+            log.forEach(entry -> Stores.waiting(() ->
+                            assertThat(store.settled(entry.block().hash())).isEqualTo(entry))
+                    .run());
             assertThat(store.inventory().unsettled().stream().map(BlockInfo::hash))
                     .containsExactlyInAnyOrderElementsOf(open.stream()
                             .map(Block::hash)
                             .filter(stored::contains)
                             .toList());
             for (Block block : known.values()) {
-                assertThat(store.has(block.hash())).isEqualTo(stored.contains(block.hash()));
+                if (log.subList(0, sealed).stream()
+                        .noneMatch(entry -> entry.block().hash().equals(block.hash()))) {
+                    assertThat(store.has(block.hash())).isEqualTo(stored.contains(block.hash()));
+                }
                 assertThat(Stores.holds(store, block.hash())).isEqualTo(isHeld(block));
             }
         }
 
         void checkEveryStoredBlockDecodes() throws IOException {
             for (Hash hash : stored) {
-                assertThat(BlockFile.decode(store.path(hash), store.info(hash))).isEqualTo(known.get(hash));
+                assertThat(BlockExport.from(disk.root(), archive).block(hash)).isEqualTo(known.get(hash));
             }
         }
 
@@ -285,13 +294,17 @@ class StoreModelTest {
         @Override
         public void close() {
             try {
-                for (Pin pin : pins) {
-                    check(pin);
-                    pin.snapshot().close();
-                }
+                releasePins();
             } finally {
-                pins.clear();
                 store.close();
+            }
+        }
+
+        private void releasePins() {
+            while (!pins.isEmpty()) {
+                Pin pin = pins.removeLast();
+                check(pin);
+                pin.snapshot().close();
             }
         }
     }

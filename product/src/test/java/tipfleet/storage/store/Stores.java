@@ -1,43 +1,93 @@
 package tipfleet.storage.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.history.Duties;
+import tipfleet.storage.history.HistoryTiming;
+import tipfleet.storage.history.PeerSearch;
+import tipfleet.storage.history.SlowReads;
+import tipfleet.storage.history.TaskStep;
+import tipfleet.storage.run.RunPolicy;
 
 /** What a replica does to its store, and what a bad disk does. */
 public final class Stores {
     public static final Hash ORIGIN = new Hash(7, 7, 7, 7);
 
-    /** Batches are a few blocks, merged in a few steps, and files are opened and mapped again all the time. */
-    public static final StoreSettings TINY = tiny(150);
+    /** Segments are three blocks, runs have many parts, and files are opened and mapped again all the time. */
+    public static final StoreSettings TINY = new StoreSettings(
+            1L << 32,
+            0,
+            3,
+            4,
+            new RunPolicy(3, 0, 2, 48 << 10, 7, 3),
+            new HistoryTiming(System::nanoTime, Duration.ofSeconds(1), Duration.ofHours(1), false));
 
     private Stores() {}
-
-    static StoreSettings tiny(int namesPerStep) {
-        return new StoreSettings(64 << 10, 30_000, namesPerStep, 3, 4, 0);
-    }
 
     interface Action {
         void run() throws IOException;
     }
 
+    /** A store that is the whole fleet, with its archive beside its folder. */
     public static BlockStore open(Path data) throws IOException {
-        return open(data, () -> {});
+        return open(data, TINY, Archives.inFolder(data.resolve("archive")), () -> {});
     }
 
-    static BlockStore open(Path data, Runnable onDamage) throws IOException {
-        BlockStore store = BlockStore.open(data, TINY, onDamage);
+    static BlockStore open(Path data, StoreSettings settings, Archive archive, Runnable onDamage) throws IOException {
+        BlockStore store = BlockStore.open(data, settings, archive, PeerSearch.NONE, onDamage);
         store.begin(ORIGIN);
+        store.assign(Duties.alone("replica"));
         recover(store);
         return store;
+    }
+
+    /** Runs each background task until it has nothing to do, or fails. */
+    public static void work(BlockStore store) {
+        for (Upkeep.Task task : store.upkeep().tasks()) {
+            try {
+                for (int steps = 0; task.step() == TaskStep.WORKED; steps++) {
+                    assertThat(steps).as(task.name() + " ends").isLessThan(10_000);
+                }
+            } catch (IOException e) {
+                // A replica's thread would try again later.
+            }
+        }
+    }
+
+    /** The check, allowed to wait for owners and the archive. */
+    static Runnable waiting(Runnable check) {
+        return () -> SlowReads.allow(System.nanoTime() + Archives.TIMEOUT.toNanos(), () -> {
+            check.run();
+            return true;
+        });
+    }
+
+    /** Runs the checks, and counts those that throw one of these refusals. */
+    static int count(List<Runnable> checks, Class<?>... refusals) {
+        int count = 0;
+        for (Runnable check : checks) {
+            try {
+                check.run();
+            } catch (RuntimeException e) {
+                if (!List.of(refusals).contains(e.getClass())) {
+                    throw e;
+                }
+                count++;
+            }
+        }
+        return count;
     }
 
     static void recover(BlockStore store) throws IOException {
@@ -61,7 +111,7 @@ public final class Stores {
     }
 
     static boolean holds(BlockStore store, Hash block) {
-        try (Snapshot snapshot = store.pin(block, Long.MAX_VALUE)) {
+        try (Snapshot snapshot = store.pin(block)) {
             return snapshot != null;
         }
     }
@@ -78,22 +128,6 @@ public final class Stores {
     static void truncate(Path file, long length) throws IOException {
         try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
             open.setLength(length);
-        }
-    }
-
-    /** Copies over whatever is there. A file that a compaction deletes meanwhile is left out. */
-    static void copy(Path from, Path to) throws IOException {
-        try {
-            if (!Files.isDirectory(from)) {
-                Files.copy(from, to, StandardCopyOption.REPLACE_EXISTING);
-                return;
-            }
-        } catch (NoSuchFileException e) {
-            return;
-        }
-        Files.createDirectories(to);
-        for (Path entry : StoreFolder.list(from)) {
-            copy(entry, to.resolve(entry.getFileName()));
         }
     }
 }

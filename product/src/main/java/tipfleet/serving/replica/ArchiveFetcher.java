@@ -1,0 +1,73 @@
+package tipfleet.serving.replica;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.storage.store.BlockStore;
+
+/** Fetches from the archive the served blocks that no peer has supplied for a while. The importer's thread owns it. */
+final class ArchiveFetcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveFetcher.class);
+
+    /** Peers go first, because the archive may be slow or away. It is also the pause between tries. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final int AT_ONCE = 4;
+
+    private final BlockStore store;
+    private final Stalls stalls;
+    private final Executor importer;
+    private final ExecutorService threads =
+            Executors.newCachedThreadPool(LowPriority.threads("unarchive", Priorities.IMPORT_NICE));
+    private final Map<BlockInfo, Long> waitingSinceNanos = new HashMap<>();
+    private final Set<BlockInfo> running = new HashSet<>();
+
+    /** Tasks given to {@code importer} run on the owning thread, and a new plan follows them. */
+    ArchiveFetcher(BlockStore store, Stalls stalls, Executor importer) {
+        this.store = store;
+        this.stalls = stalls;
+        this.importer = importer;
+    }
+
+    /** Takes the served blocks that are missing, in order of urgency. */
+    void want(List<BlockInfo> wanted) {
+        long now = System.nanoTime();
+        waitingSinceNanos.keySet().retainAll(new HashSet<>(wanted));
+        for (BlockInfo block : wanted) {
+            boolean overdue = now - waitingSinceNanos.computeIfAbsent(block, _ -> now) >= PATIENCE.toNanos();
+            if (overdue && running.size() < AT_ONCE && running.add(block)) {
+                threads.execute(() -> fetch(block));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private void fetch(BlockInfo block) {
+        try {
+            stalls.await();
+            store.addFromArchive(block);
+        } catch (IOException | InterruptedException e) {
+            LOG.debug("the archive did not supply block {}: {}", block, e.toString());
+        }
+        importer.execute(() -> {
+            running.remove(block);
+            waitingSinceNanos.remove(block);
+        });
+    }
+}

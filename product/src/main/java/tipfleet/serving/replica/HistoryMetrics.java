@@ -1,0 +1,69 @@
+package tipfleet.serving.replica;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
+import tipfleet.runtime.os.Metrics;
+import tipfleet.storage.history.HistoryCounters;
+import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.StoreUsage;
+
+/** What the operator sees of a replica's disk and history. */
+final class HistoryMetrics {
+    private HistoryMetrics() {}
+
+    static void register(PrometheusRegistry registry, BlockStore store, UpkeepThreads upkeep) {
+        registerUsage(registry, store);
+        HistoryCounters counters = store.counters();
+        counter(registry, "archive_reads", "Ranged reads of the archive.", counters.archiveReads);
+        counter(registry, "peer_calls", "Searches sent to other owners, hedges included.", counters.peerCalls);
+        counter(registry, "uploaded_bytes", "Runs and blocks sent to the archive.", counters.uploadedBytes);
+        counter(registry, "downloaded_bytes", "Runs and blocks copied from the archive.", counters.downloadedBytes);
+        counter(registry, "scrubbed_bytes", "Stored bytes that were checked for damage.", counters.scrubbedBytes);
+        counter(registry, "collected_objects", "Replaced parts deleted from the archive.", counters.collectedObjects);
+        Metrics.counter(
+                registry,
+                "tipfleet_history_cpu_seconds_total",
+                "Processor time of the threads that cut, merge, upload and refill history.",
+                upkeep::cpuSeconds);
+        Metrics.counter(
+                registry,
+                "tipfleet_history_damaged_parts_total",
+                "Parts of runs that were found damaged on this disk, and dropped.",
+                () -> store.usage().damagedParts());
+        Metrics.gauge(
+                registry,
+                "tipfleet_history_trouble",
+                "1 while sealing, merging or refilling history fails; the log says why.",
+                () -> upkeep.hasTrouble() ? 1 : 0);
+    }
+
+    private static void registerUsage(PrometheusRegistry registry, BlockStore store) {
+        record Gauge(String name, String help, ToLongFunction<StoreUsage> value) {}
+        for (Gauge gauge : List.of(
+                new Gauge("disk_budget_bytes", "The most that the data folder may hold.", StoreUsage::budgetBytes),
+                new Gauge("disk_used_bytes", "What it holds, with downloads under way.", StoreUsage::usedBytes),
+                new Gauge(
+                        "history_unsealed_bytes",
+                        "Block files that must stay until the archive has them and their runs.",
+                        StoreUsage::unsealedBytes),
+                new Gauge(
+                        "history_unsealed_blocks",
+                        "Settled blocks that are not sealed in the archive yet.",
+                        StoreUsage::unsealedEntries),
+                new Gauge("history_sealed_height", "The highest height that is sealed.", StoreUsage::sealedHeight),
+                new Gauge("history_run_bytes", "Parts of runs on this disk.", StoreUsage::runBytes),
+                new Gauge(
+                        "history_missing_bytes",
+                        "Parts of this replica's share that it has yet to download.",
+                        StoreUsage::missingBytes))) {
+            Metrics.gauge(registry, "tipfleet_" + gauge.name(), gauge.help(), () ->
+                    (double) gauge.value().applyAsLong(store.usage()));
+        }
+    }
+
+    private static void counter(PrometheusRegistry registry, String name, String help, LongAdder value) {
+        Metrics.counter(registry, "tipfleet_history_" + name + "_total", help, value::doubleValue);
+    }
+}

@@ -1,0 +1,115 @@
+package tipfleet.serving.replica;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.runtime.os.LowPriority;
+import tipfleet.storage.store.BlockStore;
+
+/** A background thread that loads the window after a start, applies settled entries, evicts, and scrubs when it is idle. */
+final class SettleLoop implements AutoCloseable {
+    private static final Duration IDLE = Duration.ofSeconds(1);
+
+    /** That checks a disk of 8 GB in about an hour. A large disk is checked faster, so that a pass takes a day at most. */
+    private static final long LEAST_SCRUB_BYTES_PER_SECOND = 2_000_000;
+
+    private final BlockStore store;
+    private final Runnable onProgress;
+    private final Thread thread =
+            LowPriority.threads("settle", Priorities.MERGE_NICE).newThread(this::run);
+    private final Semaphore news = new Semaphore(0);
+    private volatile List<Settled> ready = List.of();
+    private volatile @Nullable String trouble;
+    private volatile boolean closed;
+    private long nextScrubNanos = System.nanoTime() + IDLE.toNanos();
+
+    SettleLoop(BlockStore store, Runnable onProgress) {
+        this.store = store;
+        this.onProgress = onProgress;
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** Offers consecutive entries that can be applied now. Some may have been applied already. */
+    void offer(List<Settled> entries) {
+        if (!entries.equals(ready)) {
+            ready = entries;
+            wake();
+        }
+    }
+
+    void wake() {
+        news.release();
+    }
+
+    /** Why the last step failed, until one succeeds. */
+    @Nullable
+    String trouble() {
+        return trouble;
+    }
+
+    /** Waits for the step under way. An interrupt would close any file channel that the step shares with readers. */
+    @Override
+    public void close() {
+        closed = true;
+        wake();
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                if (!step()) {
+                    boolean _ = news.tryAcquire(IDLE.toNanos(), TimeUnit.NANOSECONDS);
+                }
+                news.drainPermits();
+            }
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("nothing interrupts this thread", e);
+        }
+    }
+
+    /** Returns whether there may be more to do at once. */
+    private boolean step() {
+        try {
+            boolean progressed = store.recover() || settleNext();
+            trouble = null;
+            if (progressed) {
+                onProgress.run();
+            }
+            store.evict();
+            if (!progressed && System.nanoTime() - nextScrubNanos > 0) {
+                long rate = Math.max(
+                        LEAST_SCRUB_BYTES_PER_SECOND,
+                        store.usage().usedBytes() / Duration.ofDays(1).toSeconds());
+                nextScrubNanos = System.nanoTime() + store.scrub() * 1_000_000_000 / rate;
+            }
+            return progressed;
+        } catch (IOException e) {
+            trouble = "cannot store settled blocks:  " + e.getMessage();
+            return false;
+        }
+    }
+
+    private boolean settleNext() throws IOException {
+        List<Settled> entries = ready;
+        long index = entries.isEmpty()
+                ? -1
+                : store.settledCount() - entries.getFirst().sequence();
+        if (index < 0 || index >= entries.size()) {
+            return false;
+        }
+        store.settle(entries.get((int) index));
+        return true;
+    }
+}

@@ -1,0 +1,94 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StoredObject;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
+
+/**
+ * Deletes runs from the archive once a wider one has been sealed for the whole grace. Replicas read the catalog every few
+ * seconds, so by then none uses them; one that did would get a refusal, never a wrong answer. Blocks are never deleted.
+ * One thread owns it.
+ */
+final class ArchiveCollector {
+    private static final int DELETIONS_AT_ONCE = 8;
+
+    /** Sorts after every part's name. */
+    private static final String PAST_PARTS = "z";
+
+    private final ObjectStore archive;
+    private final ArchivedCatalogs catalogs;
+    private final HistoryTiming timing;
+    private final HistoryCounters counters;
+
+    /** What the archive said at {@link #notedNanos}. The grace is timed on this replica's own monotonic clock. */
+    private @Nullable Catalog noted;
+
+    private long notedNanos;
+    private List<SortedRun> lasting = List.of();
+    private @Nullable String listedTo;
+
+    ArchiveCollector(ObjectStore archive, ArchivedCatalogs catalogs, HistoryTiming timing, HistoryCounters counters) {
+        this.archive = archive;
+        this.catalogs = catalogs;
+        this.timing = timing;
+        this.counters = counters;
+    }
+
+    TaskStep step(Duties duties) throws IOException {
+        if (!duties.areKnown() || duties.turn(0) != 0) {
+            return TaskStep.IDLE;
+        }
+        if (listedTo != null) {
+            collectPage(listedTo);
+            return TaskStep.WORKED;
+        }
+        long now = timing.clock().getAsLong();
+        if (noted != null && now - notedNanos < timing.grace().toNanos()) {
+            return TaskStep.IDLE;
+        }
+        Catalog present = catalogs.read();
+        catalogs.collect();
+        lasting = noted == null
+                ? List.of()
+                : noted.runs().stream()
+                        .map(SizedRun::run)
+                        .filter(present::covers)
+                        .toList();
+        listedTo = lasting.isEmpty() ? null : ArchivedRuns.PREFIX + "0";
+        noted = present;
+        notedNanos = timing.clock().getAsLong();
+        return TaskStep.WORKED;
+    }
+
+    private void collectPage(String after) throws IOException {
+        List<StoredObject> page = archive.list(ArchivedRuns.PREFIX, after, ObjectStore.MAX_PAGE, ArchivedRuns.TIMEOUT);
+        Parallel.map(page.stream().filter(this::isReplaced).toList(), DELETIONS_AT_ONCE, object -> {
+            archive.delete(object.key(), ArchivedRuns.TIMEOUT);
+            counters.collectedObjects.increment();
+            return object;
+        });
+        if (page.size() < ObjectStore.MAX_PAGE) {
+            listedTo = null;
+        } else {
+            SortedRun last = run(page.getLast());
+            listedTo = last == null || isReplaced(page.getLast())
+                    ? page.getLast().key()
+                    : ArchivedRuns.folder(last) + PAST_PARTS;
+        }
+    }
+
+    private boolean isReplaced(StoredObject object) {
+        SortedRun run = run(object);
+        return run != null && lasting.stream().anyMatch(other -> other.isWiderThan(run));
+    }
+
+    private static @Nullable SortedRun run(StoredObject object) {
+        return SortedRun.parse(
+                object.key().substring(ArchivedRuns.PREFIX.length()).split("/", -1)[0]);
+    }
+}

@@ -1,0 +1,136 @@
+package tipfleet.storage.history;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Checksum;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StoredObject;
+import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.PartReader;
+import tipfleet.storage.run.PartWriter;
+import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.run.SortedRun;
+
+/** The parts in the archive, each under {@code runs/1/RUN/INDEX}. Any thread may use it. */
+final class ArchivedRuns {
+    static final String PREFIX = ArchiveKeys.RUNS + "1/";
+
+    /** For a part or a listing. Nothing waits on these calls but other background work. */
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private static final int CHUNK_CACHE_BYTES = 48 << 20;
+
+    /** A piece of a part's header, filter or directory. */
+    private record Chunk(Part part, long position) {}
+
+    private final ObjectStore archive;
+    private final LongAdder reads;
+    private final Cache<Chunk, byte[]> chunks = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CHUNK_CACHE_BYTES)
+            .weigher((Chunk _, byte[] bytes) -> bytes.length + 128)
+            .build();
+
+    /** Each ranged read is added to {@code reads}. */
+    ArchivedRuns(ObjectStore archive, LongAdder reads) {
+        this.archive = archive;
+        this.reads = reads;
+    }
+
+    static String folder(SortedRun run) {
+        return PREFIX + run.name() + "/";
+    }
+
+    void upload(Part part, Path file, Checksum checksum) throws IOException {
+        archive.put(key(part), file, checksum, TIMEOUT);
+    }
+
+    boolean has(Part part) throws IOException {
+        return archive.stat(key(part), TIMEOUT).isPresent();
+    }
+
+    /** The sizes of the run's parts that are there, by index. */
+    Map<Integer, Long> list(SortedRun run) throws IOException {
+        Map<Integer, Long> sizes = new HashMap<>();
+        for (StoredObject object : archive.listAll(folder(run), TIMEOUT)) {
+            String index = object.key().substring(folder(run).length());
+            if (index.matches("[0-9a-f]{8}") && HexFormat.fromHexDigitsToLong(index) < run.partCount()) {
+                sizes.put(HexFormat.fromHexDigits(index), object.sizeBytes());
+            }
+        }
+        return sizes;
+    }
+
+    /** Copies a part to a new file, once there is room, and checks it. */
+    void download(Part part, Shards shards, Path target, PartWriter.Meter meter) throws IOException {
+        long size =
+                archive.stat(key(part), TIMEOUT).orElseThrow(() -> lacks(part)).sizeBytes();
+        meter.growTo(size);
+        if (!archive.download(key(part), target, TIMEOUT)) {
+            throw lacks(part);
+        }
+        new LocalPart(part, target, size).verify(shards);
+    }
+
+    /** Searches a part in place. The chunks of its index that it reads are cached. */
+    List<RunEntry> find(Part part, Shards shards, Search search, long deadlineNanos) throws IOException {
+        ChunkedBytes.Ranges ranges =
+                ranges(part, () -> Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+        List<RunEntry> found = new ArrayList<>();
+        try {
+            new PartReader(part, shards, new ChunkedBytes(cached(part, ranges), ranges)).find(search, found);
+        } catch (DamagedFileException e) {
+            // Another replica may have replaced the object with its own, so that cached chunks no longer fit it.
+            chunks.asMap().keySet().removeIf(chunk -> chunk.part().equals(part));
+            found.clear();
+            new PartReader(part, shards, new ChunkedBytes(ranges)).find(search, found);
+        }
+        return found;
+    }
+
+    /** A reader for a merge or a scrub, which leaves the cache alone. */
+    PartReader reader(Part part, Shards shards) throws IOException {
+        return new PartReader(part, shards, new ChunkedBytes(ranges(part, () -> TIMEOUT)));
+    }
+
+    private static String key(Part part) {
+        return folder(part.run()) + HexFormat.of().toHexDigits(part.index());
+    }
+
+    private static ArchiveAwayException lacks(Part part) {
+        return new ArchiveAwayException("the archive lacks " + part);
+    }
+
+    private ChunkedBytes.Ranges ranges(Part part, Supplier<Duration> timeout) {
+        return (position, length) -> {
+            reads.increment();
+            return archive.get(key(part), position, length, timeout.get()).orElseThrow(() -> lacks(part));
+        };
+    }
+
+    private ChunkedBytes.Ranges cached(Part part, ChunkedBytes.Ranges ranges) {
+        return (position, length) -> {
+            byte[] chunk = chunks.getIfPresent(new Chunk(part, position));
+            if (chunk == null) {
+                chunk = ranges.read(position, length);
+                chunks.put(new Chunk(part, position), chunk);
+            }
+            return chunk;
+        };
+    }
+}

@@ -1,0 +1,160 @@
+package tipfleet.storage.history;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import tipfleet.runtime.os.Units;
+
+/**
+ * Keeps a data folder within its budget. Every file is counted: by its keeper once it is in place, and by a {@link
+ * Reservation} from before its first byte until then.
+ *
+ * <pre>
+ * | blocks that must stay | room for those to come | cache: runs and sealed blocks | scratch for parts |
+ * </pre>
+ */
+public final class DiskBudget {
+    /** Folders, logs and other small files. */
+    private static final long OVERHEAD_BYTES = 4 << 20;
+
+    private static final long FILE_SYSTEM_BLOCK = 4096;
+
+    /** Three threads may each be writing a part. */
+    private static final long SCRATCH_BYTES = 64 << 20;
+
+    /** At its longest: 16 blocks of fork window, a segment of 32, 24 more while that is sealed, and 16 ahead of the tip. */
+    private static final int WINDOW_BLOCKS = 88;
+
+    /** When the window is longer than that, the cache still leaves room for a fork's blocks. */
+    private static final int SPARE_BLOCKS = 8;
+
+    private final Path folder;
+    private volatile long limitBytes;
+    private final long minFreeBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
+    private volatile LongSupplier pinnedBytes = () -> 0;
+    private volatile LongSupplier cachedBytes = () -> 0;
+    private volatile long blockBytes;
+
+    /** Room for one file that is being written. */
+    public final class Reservation implements AutoCloseable {
+        private long bytes;
+
+        private Reservation() {}
+
+        /** Throws {@link DiskFullException} if there is no room for a file of that size. */
+        public void growTo(long fileBytes) throws DiskFullException {
+            grow(fileBytes, 0);
+        }
+
+        private void grow(long fileBytes, long spareBytes) throws DiskFullException {
+            long more = onDisk(fileBytes) - bytes;
+            if (more > 0) {
+                take(more, spareBytes);
+                bytes += more;
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (DiskBudget.this) {
+                reservedBytes.addAndGet(-bytes);
+                bytes = 0;
+            }
+        }
+    }
+
+    /**
+     * A limit of 0 stands for nine tenths of what the folder has and could have when it is first {@linkplain #count
+     * counted}. No block is taken when the volume would be left with less than {@code minFreeBytes}, whoever fills it. */
+    public DiskBudget(Path folder, long limitBytes, long minFreeBytes) {
+        this.folder = folder;
+        this.limitBytes = limitBytes;
+        this.minFreeBytes = minFreeBytes;
+    }
+
+    /** The room that a file of that size takes. */
+    public static long onDisk(long fileBytes) {
+        return Math.ceilDiv(fileBytes, FILE_SYSTEM_BLOCK) * FILE_SYSTEM_BLOCK;
+    }
+
+    /** Names the keepers of files: of the blocks that the archive may lack, and of what may be evicted. */
+    public void count(LongSupplier pinned, LongSupplier cached) {
+        pinnedBytes = pinned;
+        cachedBytes = cached;
+        if (limitBytes == 0) {
+            limitBytes = (usedBytes() + freeBytes()) / 10 * 9;
+        }
+    }
+
+    /** Tells it the usual size of a block now. */
+    public void expectBlocksOf(long bytes) {
+        blockBytes = bytes;
+    }
+
+    public long blockBytes() {
+        return blockBytes;
+    }
+
+    /** Blocks never take the scratch room, so that a full replica can always cut its way out. */
+    public Reservation reserveBlock(long bytes) throws DiskFullException {
+        Reservation room = new Reservation();
+        room.grow(bytes, scratchBytes());
+        return room;
+    }
+
+    public Reservation reserveScratch() {
+        return new Reservation();
+    }
+
+    public long limitBytes() {
+        return limitBytes;
+    }
+
+    public long usedBytes() {
+        return OVERHEAD_BYTES + reservedBytes.get() + pinnedBytes.getAsLong() + cachedBytes.getAsLong();
+    }
+
+    public long cachedBytes() {
+        return cachedBytes.getAsLong();
+    }
+
+    /** How much the cache may hold now. It shrinks while the archive is away, and when others fill the volume. */
+    public long cacheLimitBytes() {
+        long limit = Math.min(limitBytes, usedBytes() + freeBytes() - minFreeBytes);
+        long usualWindow = Math.min(WINDOW_BLOCKS * blockBytes, limit / 5 * 3);
+        long window = Math.max(usualWindow, pinnedBytes.getAsLong() + SPARE_BLOCKS * blockBytes);
+        return Math.max(0, limit - OVERHEAD_BYTES - scratchBytes() - window);
+    }
+
+    /**
+     * A folder that is over its budget with no cache left can shrink only by cutting, so scratch is then granted. That
+     * happens when a folder from an older release, or from a larger budget, is opened.
+     */
+    private synchronized void take(long bytes, long spareBytes) throws DiskFullException {
+        boolean isBlock = spareBytes > 0;
+        long needed = bytes + (isBlock ? minFreeBytes : 0);
+        long free = freeBytes();
+        if (free < needed) {
+            throw new DiskFullException(
+                    "%s has %s free and needs %s".formatted(folder, Units.formatBytes(free), Units.formatBytes(needed)),
+                    null);
+        }
+        boolean overfull = OVERHEAD_BYTES + pinnedBytes.getAsLong() + scratchBytes() > limitBytes;
+        if (usedBytes() + bytes + spareBytes > limitBytes && (isBlock || !overfull)) {
+            throw new DiskFullException(
+                    "the --disk-budget of %s is used up, %s of it by blocks that are not sealed in the archive yet"
+                            .formatted(Units.formatBytes(limitBytes), Units.formatBytes(pinnedBytes.getAsLong())),
+                    null);
+        }
+        reservedBytes.addAndGet(bytes);
+    }
+
+    private long freeBytes() {
+        return folder.toFile().getUsableSpace();
+    }
+
+    private long scratchBytes() {
+        return Math.min(SCRATCH_BYTES, limitBytes / 4);
+    }
+}

@@ -1,0 +1,97 @@
+package tipfleet.storage.history;
+
+import java.util.List;
+import java.util.Set;
+import tipfleet.protocol.shard.Owners;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.RunKind;
+
+/**
+ * What the roster means for one replica: which parts it keeps, and when it is its turn to do a job that any could do.
+ *
+ * <p>The replica whose turn is 0 does a job at once. The one with turn n looks whether the job is done after n times some
+ * patience, and does it if not. Jobs may be done twice, so replicas need not agree on the roster.
+ */
+public final class Duties {
+    /** Before the first roster, nothing is cut, merged or downloaded. */
+    public static final Duties UNKNOWN = new Duties("", Owners.NONE, List.of());
+
+    static final int NEVER = Integer.MAX_VALUE;
+
+    private static final int PEERS_ASKED = 3;
+
+    private final String self;
+    private final Owners owners;
+    private final List<String> active;
+    private final int[] ranks = new int[Shards.COUNT];
+    private final int[] turns = new int[Shards.COUNT];
+    private final Set<String> isActive;
+    private final int place;
+
+    /** Only the {@code active} replicas, which keep up with the tip, are waited for or asked. */
+    public Duties(String self, Owners owners, List<String> active) {
+        this.self = self;
+        this.owners = owners;
+        this.active = List.copyOf(active);
+        isActive = Set.copyOf(active);
+        place = active.indexOf(self);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            List<String> ranked = owners.of(shard);
+            int rank = ranked.indexOf(self);
+            ranks[shard] = rank < 0 ? NEVER : rank;
+            turns[shard] = rank < 0
+                    ? NEVER
+                    : (int) (place < 0 ? ranked.stream() : ranked.stream().limit(rank))
+                            .filter(isActive::contains)
+                            .count();
+        }
+    }
+
+    /** Those of a replica that is the whole fleet. */
+    public static Duties alone(String self) {
+        return new Duties(self, Owners.of(List.of(self)), List.of(self));
+    }
+
+    public boolean areKnown() {
+        return owners.replicas().contains(self);
+    }
+
+    boolean isShared() {
+        return owners.isShared();
+    }
+
+    /** This replica's turn at the job with that number. Successive numbers go round the fleet. */
+    public int turn(long job) {
+        return place < 0 ? active.size() : Math.floorMod(place - job, active.size());
+    }
+
+    /** Its turn at uploading a part, or {@link #NEVER}. */
+    int turn(Part part) {
+        RunKind kind = part.run().kind();
+        return isShared() && kind.isSharded()
+                ? turns[kind.shard(Shards.slot(part.firstPoint()))]
+                : turn(part.run().mark() + part.index());
+    }
+
+    /** Its best rank among the owners of a sharded part's slots, or {@link #NEVER}. */
+    int rank(Part part) {
+        int best = NEVER;
+        for (int slot = Shards.slot(part.firstPoint()); slot <= Shards.slot(part.lastPoint()) && best > 0; slot++) {
+            best = Math.min(best, ranks[part.run().kind().shard(slot)]);
+        }
+        return best;
+    }
+
+    /** The other replicas that are likely to have a key's entries, best first. */
+    List<String> holders(RunKind kind, long point) {
+        if (kind == RunKind.STATES) {
+            return List.of();
+        }
+        // Everyone keeps the kinds that are not sharded, so any few replicas will do.
+        return owners.of(kind.shard(Shards.slot(point))).stream()
+                .filter(id -> !id.equals(self) && isActive.contains(id))
+                .limit(PEERS_ASKED)
+                .toList();
+    }
+}

@@ -1,0 +1,15 @@
+package tipfleet.storage.history;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** Running totals for the operator. */
+public final class HistoryCounters {
+    /** Ranged reads of runs and block files in the archive. */
+    public final LongAdder archiveReads = new LongAdder();
+
+    public final LongAdder peerCalls = new LongAdder();
+    public final LongAdder uploadedBytes = new LongAdder();
+    public final LongAdder downloadedBytes = new LongAdder();
+    public final LongAdder scrubbedBytes = new LongAdder();
+    public final LongAdder collectedObjects = new LongAdder();
+}

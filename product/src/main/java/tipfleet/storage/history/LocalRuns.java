@@ -1,0 +1,254 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.DurableFiles;
+import tipfleet.runtime.os.Folders;
+import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.run.SortedRun;
+
+/**
+ * The parts on this disk. They are a cache: the archive or the window has everything in them, so a damaged one is simply
+ * deleted. A merged run's parts take the place of its inputs' one by one, so a key may be found in any mix of the two.
+ * Changes take this object's lock, and reads take none.
+ */
+final class LocalRuns implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalRuns.class);
+    private static final Pattern FILE_NAME = Pattern.compile("(.+)\\.([0-9]{1,8})");
+    private static final Held[] NONE = {};
+
+    /** Newest first, and of two that end together, the wider first. */
+    private static final Comparator<Held> READ_ORDER = Comparator.comparingLong(
+                    (Held held) -> -held.run().last())
+            .thenComparingLong(held -> held.run().first());
+
+    /** A run of which some parts are here. */
+    private record Held(SortedRun run, AtomicReferenceArray<@Nullable LocalPart> parts, AtomicInteger count) {}
+
+    private final Path folder;
+    private volatile Map<RunKind, Held[]> byKind = new EnumMap<>(RunKind.class);
+    private final Map<Part, LocalPart> all = new ConcurrentHashMap<>();
+    private final Queue<LocalPart> damaged = new ConcurrentLinkedQueue<>();
+    private final AtomicLong bytes = new AtomicLong();
+    private final AtomicLong changes = new AtomicLong();
+    private final LongAdder damagedCount = new LongAdder();
+
+    LocalRuns(Path folder) throws IOException {
+        this.folder = DurableFiles.createDirectories(folder);
+
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                Part part = parse(file.getFileName().toString());
+                if (part == null) {
+                    Folders.delete(file);
+                } else {
+                    register(new LocalPart(part, file, Files.size(file)));
+                }
+            }
+        }
+    }
+
+    /**
+     * Searches from the top down, until the first heights that no part here covers.
+     *
+     * @return the highest height that is still to be searched; below the search's bottom if none is
+     */
+    long search(Search search, Shards shards, List<RunEntry> found) {
+        long top = search.top();
+        for (Held held : heldRuns(search.kind())) {
+            if (top < search.bottom() || held.run().last() < top) {
+                break;
+            }
+            LocalPart part = held.run().first() > top
+                    ? null
+                    : held.parts().get(held.run().partIndex(search.key().point()));
+            if (part != null && find(part, search, top, shards, found)) {
+                top = found.size() >= search.limit() ? -1 : held.run().first() - 1;
+            }
+        }
+        return top;
+    }
+
+    @Nullable
+    LocalPart get(Part part) {
+        return all.get(part);
+    }
+
+    boolean has(Part part) {
+        return all.containsKey(part);
+    }
+
+    Collection<LocalPart> parts() {
+        return all.values();
+    }
+
+    /** The runs of which some part is here, in the order in which they are read. */
+    List<SortedRun> runs(RunKind kind) {
+        return Stream.of(heldRuns(kind)).map(Held::run).toList();
+    }
+
+    long bytes() {
+        return bytes.get();
+    }
+
+    /** Rises whenever a part comes or goes. */
+    long changes() {
+        return changes.get();
+    }
+
+    long damagedCount() {
+        return damagedCount.sum();
+    }
+
+    /** Takes over a complete file. Its name need not be durable: a part that is lost is fetched or built again. */
+    void install(Part part, Path file) throws IOException {
+        DurableFiles.sync(file);
+        synchronized (this) {
+            if (!has(part)) {
+                Path path = folder.resolve(part.run().name() + "." + part.index());
+                long size = Files.size(file);
+                Files.move(file, path, StandardCopyOption.ATOMIC_MOVE);
+                register(new LocalPart(part, path, size));
+            }
+        }
+    }
+
+    synchronized void delete(LocalPart part) throws IOException {
+        if (!all.remove(part.part(), part)) {
+            return;
+        }
+        RunKind kind = part.part().run().kind();
+        Held held = Objects.requireNonNull(held(part.part().run()));
+        held.parts().set(part.part().index(), null);
+        if (held.count().decrementAndGet() == 0) {
+            replace(
+                    kind,
+                    Stream.of(heldRuns(kind))
+                            .filter(other -> !other.run().equals(held.run()))
+                            .toArray(Held[]::new));
+        }
+        part.close();
+        try {
+            Files.deleteIfExists(part.path());
+        } finally {
+            bytes.addAndGet(-part.bytes());
+            changes.incrementAndGet();
+        }
+    }
+
+    /** Takes a part out of use at once. It does not block; {@link #deleteDamaged} does the rest. */
+    void markDamaged(LocalPart part, IOException cause) {
+        Held held = held(part.part().run());
+        if (held != null && held.parts().compareAndSet(part.part().index(), part, null)) {
+            LOG.warn("dropping {}, to be fetched again: {}", part.part(), cause.toString());
+            damagedCount.increment();
+            damaged.add(part);
+        }
+    }
+
+    void deleteDamaged() throws IOException {
+        for (LocalPart part = damaged.poll(); part != null; part = damaged.poll()) {
+            delete(part);
+        }
+    }
+
+    /** Checks a whole part, and drops it if it is damaged. Returns whether it is here and sound. */
+    boolean verify(LocalPart part, Shards shards) throws IOException {
+        try {
+            part.verify(shards);
+            return true;
+        } catch (DamagedFileException e) {
+            markDamaged(part, e);
+            deleteDamaged();
+            return false;
+        }
+    }
+
+    @Override
+    public void close() {
+        all.values().forEach(LocalPart::close);
+    }
+
+    private boolean find(LocalPart part, Search search, long top, Shards shards, List<RunEntry> found) {
+        int before = found.size();
+        // Only a run that is wider than what is left can have entries above the heights that are left.
+        Search rest = part.part().run().last() > top ? search.within(top, search.bottom(), search.limit()) : search;
+        try {
+            return part.read(shards, reader -> reader.find(rest, found));
+        } catch (IOException e) {
+            found.subList(before, found.size()).clear();
+            if (e instanceof DamagedFileException) {
+                markDamaged(part, e);
+            }
+            return false;
+        }
+    }
+
+    private void register(LocalPart part) {
+        SortedRun run = part.part().run();
+        Held held = held(run);
+        if (held == null) {
+            held = new Held(run, new AtomicReferenceArray<>(run.partCount()), new AtomicInteger());
+            replace(
+                    run.kind(),
+                    Stream.concat(Stream.of(heldRuns(run.kind())), Stream.of(held))
+                            .sorted(READ_ORDER)
+                            .toArray(Held[]::new));
+        }
+        held.parts().set(part.part().index(), part);
+        held.count().incrementAndGet();
+        all.put(part.part(), part);
+        bytes.addAndGet(part.bytes());
+        changes.incrementAndGet();
+    }
+
+    private Held[] heldRuns(RunKind kind) {
+        return byKind.getOrDefault(kind, NONE);
+    }
+
+    private void replace(RunKind kind, Held[] runs) {
+        Map<RunKind, Held[]> next = new EnumMap<>(byKind);
+        next.put(kind, runs);
+        byKind = next;
+    }
+
+    private @Nullable Held held(SortedRun run) {
+        return Stream.of(heldRuns(run.kind()))
+                .filter(held -> held.run().equals(run))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static @Nullable Part parse(String fileName) {
+        Matcher fields = FILE_NAME.matcher(fileName);
+        SortedRun run = fields.matches() ? SortedRun.parse(fields.group(1)) : null;
+        int index = run == null ? 0 : Integer.parseInt(fields.group(2));
+        return run == null || index >= run.partCount() ? null : new Part(run, index);
+    }
+}

@@ -1,0 +1,123 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.Resources;
+import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.DutyCycle;
+import tipfleet.storage.run.MergedCursor;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.PartReader;
+import tipfleet.storage.run.Reduction;
+import tipfleet.storage.run.RunCursor;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
+
+/** Builds a run's parts from narrower runs: from this disk where it can, and else by streaming from the archive. */
+final class MergeSource implements PartSource {
+    private final LocalRuns local;
+    private final ArchivedRuns archived;
+    private final PartFiles files;
+    private final Supplier<Catalog> catalog;
+    private final Reduction reduction;
+    private final DutyCycle pace;
+
+    MergeSource(
+            LocalRuns local,
+            ArchivedRuns archived,
+            PartFiles files,
+            Supplier<Catalog> catalog,
+            RunPolicy policy,
+            DutyCycle pace) {
+        this.local = local;
+        this.archived = archived;
+        this.files = files;
+        this.catalog = catalog;
+        this.reduction = new Reduction(policy, null);
+        this.pace = pace;
+    }
+
+    @Override
+    public boolean isAtHand(Part part) {
+        return inputs(part, List.of()) != null;
+    }
+
+    @Override
+    public int batchSize() {
+        return 1;
+    }
+
+    @Override
+    public void build(List<Part> parts, Receiver receiver) throws IOException {
+        for (Part part : parts) {
+            List<SortedRun> sealed = catalog.get().runs(part.run().kind()).stream()
+                    .map(SizedRun::run)
+                    .toList();
+            List<Part> inputs = inputs(part, sealed);
+            if (inputs == null) {
+                throw new IOException("the inputs of " + part + " have been replaced");
+            }
+            merge(part, inputs, receiver);
+        }
+    }
+
+    /** Parts that have each of the part's heights once, newest first; or null. Local ones are preferred. */
+    private @Nullable List<Part> inputs(Part part, List<SortedRun> sealed) {
+        SortedRun run = part.run();
+        List<SortedRun> candidates = Stream.concat(
+                        local.runs(run.kind()).stream()
+                                .filter(held -> run.covers(held)
+                                        && held.partsOverlapping(part).stream().allMatch(local::has)),
+                        sealed.stream().filter(run::covers))
+                .filter(other -> !other.equals(run))
+                .toList();
+        return tile(part, candidates, run.last());
+    }
+
+    /** A local run may be narrower than the sealed one over it, with its siblings gone, so a choice can be a dead end. */
+    private static @Nullable List<Part> tile(Part part, List<SortedRun> candidates, long top) {
+        if (top < part.run().first()) {
+            return List.of();
+        }
+        for (SortedRun input : candidates) {
+            List<Part> older = input.last() == top ? tile(part, candidates, input.first() - 1) : null;
+            if (older != null) {
+                return Stream.concat(input.partsOverlapping(part).stream(), older.stream())
+                        .toList();
+            }
+        }
+        return null;
+    }
+
+    private void merge(Part part, List<Part> inputs, Receiver receiver) throws IOException {
+        Shards shards = catalog.get().shards();
+        List<RunCursor> cursors = new ArrayList<>();
+        try (Resources open = new Resources()) {
+            for (Part input : inputs) {
+                LocalPart held = local.get(input);
+                PartReader reader = held == null ? null : held.openForScan(shards, open);
+                cursors.add((reader == null ? archived.reader(input, shards) : reader).scan(part));
+            }
+            try (PartFiles.Draft draft = files.write(
+                    part,
+                    shards,
+                    pace,
+                    writer -> reduction.write(part.run().kind(), new MergedCursor(cursors), writer))) {
+                receiver.accept(draft);
+            }
+        } catch (DamagedFileException e) {
+            for (Part input : inputs) {
+                LocalPart held = local.get(input);
+                boolean _ = held != null && local.verify(held, shards);
+            }
+            throw e;
+        }
+    }
+}

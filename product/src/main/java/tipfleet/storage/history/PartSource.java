@@ -1,0 +1,26 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.util.List;
+import tipfleet.storage.run.Part;
+
+/** Where the entries of planned runs come from: a segment's blocks, or narrower runs. */
+interface PartSource {
+    /** Takes each part as it is finished. */
+    @FunctionalInterface
+    interface Receiver {
+        void accept(PartFiles.Draft draft) throws IOException;
+    }
+
+    /** Whether the part can be built from this disk alone. */
+    boolean isAtHand(Part part);
+
+    /** How many parts of one run are worth building in one go. */
+    int batchSize();
+
+    /** Builds parts of one run. */
+    void build(List<Part> parts, Receiver receiver) throws IOException;
+
+    /** Makes sure that the archive has whatever the runs point into. Only the replica that seals them calls it. */
+    default void archiveTargets() throws IOException {}
+}

@@ -1,0 +1,147 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.SizedRun;
+
+/**
+ * Fetches the sealed parts that this replica should have and lacks, most valuable first: when it is new, when it has
+ * become an owner, after damage, and when room comes free. One thread calls {@link #step}.
+ */
+final class Refiller {
+    private static final int DOWNLOADS_AT_ONCE = 3;
+
+    /** The cache's limit moves without notice, so a plan is made again after this long even if nothing else has changed. */
+    private static final long REPLAN_NANOS = 10_000_000_000L;
+
+    private record Wanted(Part part, int tier, long bytes) {}
+
+    private record Basis(Catalog catalog, Duties duties, long changes, long period) {}
+
+    private final SealingJob.Tools tools;
+    private final RunMerger merger;
+    private final Queue<Part> toMerge = new ConcurrentLinkedQueue<>();
+    private final Deque<Wanted> toDownload = new ArrayDeque<>();
+    private @Nullable Basis basis;
+    private volatile long missingBytes;
+
+    Refiller(SealingJob.Tools tools, RunMerger merger) {
+        this.tools = tools;
+        this.merger = merger;
+    }
+
+    /** A wanted part that is cheaper to merge here than to download. Any thread may ask. */
+    @Nullable
+    Part nextToMerge() {
+        for (Part part = toMerge.poll(); part != null; part = toMerge.poll()) {
+            if (!tools.local().has(part) && merger.canMerge(part)) {
+                return part;
+            }
+        }
+        return null;
+    }
+
+    /** About how much of its share, as far as it fits, this replica has yet to fetch. */
+    long missingBytes() {
+        return missingBytes;
+    }
+
+    /** Whether parts that every replica keeps are next, or have not been planned for yet. */
+    boolean lacksEssentials(Catalog catalog) {
+        return basis == null
+                || !basis.catalog().equals(catalog)
+                || (!toDownload.isEmpty() && toDownload.getFirst().tier() == Retention.EVERYONE);
+    }
+
+    TaskStep step(Catalog catalog, Duties duties) throws IOException {
+        Basis now = new Basis(
+                catalog, duties, tools.local().changes(), tools.timing().clock().getAsLong() / REPLAN_NANOS);
+        boolean sameGoal = basis != null
+                && basis.catalog().equals(catalog)
+                && basis.duties().equals(duties);
+        if (!sameGoal || (toDownload.isEmpty() && !now.equals(basis))) {
+            basis = now;
+            plan(catalog);
+        }
+        List<Part> batch = nextBatch();
+        missingBytes = toDownload.stream().mapToLong(Wanted::bytes).sum();
+        Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> tools.files().download(part, catalog.shards()));
+        return batch.isEmpty() ? TaskStep.IDLE : TaskStep.WORKED;
+    }
+
+    private List<Part> nextBatch() {
+        List<Part> batch = new ArrayList<>();
+        long bytes = 0;
+        while (batch.size() < 4 * DOWNLOADS_AT_ONCE && !toDownload.isEmpty()) {
+            Wanted next = toDownload.removeFirst();
+            if (!tools.local().has(next.part())) {
+                bytes += next.bytes();
+                if (bytes
+                        > tools.retention()
+                                .roomFor(next.tier(), next.part().run().last())) {
+                    toDownload.clear();
+                } else {
+                    batch.add(next.part());
+                }
+            }
+        }
+        return batch;
+    }
+
+    private void plan(Catalog catalog) {
+        toDownload.clear();
+        toMerge.clear();
+        long room = tools.retention().refillLimit();
+        for (Wanted wanted : wanted(catalog, room)) {
+            room -= wanted.bytes();
+            if (room >= 0 && !tools.local().has(wanted.part()) && !isInWiderRun(wanted.part())) {
+                if (merger.canMerge(wanted.part())) {
+                    toMerge.add(wanted.part());
+                } else {
+                    toDownload.add(wanted);
+                }
+            }
+        }
+    }
+
+    /** Best first. Runs can have millions of parts in all, so it stops looking when a tier has filled the room. */
+    private List<Wanted> wanted(Catalog catalog, long room) {
+        boolean everything = tools.retention().wantsEverything();
+        List<Wanted> wanted = new ArrayList<>();
+        Map<Integer, Long> bytesByTier = new HashMap<>();
+        for (SizedRun sized : catalog.runs().stream()
+                .sorted(Comparator.comparingLong(each -> -each.run().last()))
+                .toList()) {
+            boolean essential = tools.retention().tier(new Part(sized.run(), 0)) == Retention.EVERYONE;
+            if (essential || bytesByTier.getOrDefault(1, 0L) <= room) {
+                sized.run().parts().forEach(part -> {
+                    int tier = tools.retention().tier(part);
+                    long bytes = DiskBudget.onDisk(sized.partBytes());
+                    if ((everything || tier != Retention.SPARE) && bytesByTier.merge(tier, bytes, Long::sum) <= room) {
+                        wanted.add(new Wanted(part, tier, bytes));
+                    }
+                });
+            }
+        }
+        wanted.sort(Comparator.comparingInt(Wanted::tier));
+        return wanted;
+    }
+
+    /** A merge that is not sealed yet has taken its place here. */
+    private boolean isInWiderRun(Part part) {
+        return tools.local().runs(part.run().kind()).stream()
+                .anyMatch(run -> run.isWiderThan(part.run())
+                        && run.partsOverlapping(part).stream().allMatch(tools.local()::has));
+    }
+}

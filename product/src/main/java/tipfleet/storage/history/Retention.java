@@ -1,0 +1,155 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
+
+/**
+ * Decides what the cache holds. Everything has a <i>tier</i>, and the highest tiers go first, oldest first:
+ *
+ * <ol>
+ *   <li>balances and recent block records, which every replica keeps;
+ *   <li>sharded parts of which this replica is the first owner, then the second, and so on;
+ *   <li>sealed block files;
+ *   <li>spare parts: other owners', past states and very old block records.
+ * </ol>
+ */
+final class Retention {
+    static final int EVERYONE = 0;
+    static final int SPARE = Integer.MAX_VALUE;
+
+    /** Linux allows a process 65,530 mappings. */
+    private static final int MOST_PARTS = 40_000;
+
+    private static final long BLOCK_RECORD_BYTES = 400;
+    private static final int BLOCK_RECORDS_BUDGET_SHARE = 8;
+
+    /** A large fleet copies everything to everyone only if it would fit for this many more blocks, with their runs. */
+    private static final long HORIZON_BLOCKS = 3 * 512;
+
+    private final LocalRuns local;
+    private final DiskBudget budget;
+    private final SealedBlocks blocks;
+    private final Supplier<Catalog> catalog;
+    private final Supplier<Duties> duties;
+
+    Retention(
+            LocalRuns local,
+            DiskBudget budget,
+            SealedBlocks blocks,
+            Supplier<Catalog> catalog,
+            Supplier<Duties> duties) {
+        this.local = local;
+        this.budget = budget;
+        this.blocks = blocks;
+        this.catalog = catalog;
+        this.duties = duties;
+    }
+
+    int tier(Part part) {
+        return switch (part.run().kind()) {
+            case BALANCES -> EVERYONE;
+            case BLOCKS -> {
+                long heights = budget.limitBytes() / BLOCK_RECORDS_BUDGET_SHARE / BLOCK_RECORD_BYTES;
+                yield catalog.get().topHeight() - part.run().last() < heights ? EVERYONE : SPARE;
+            }
+            case TRANSACTIONS, HISTORY -> {
+                int rank = duties.get().rank(part);
+                yield rank == Duties.NEVER ? SPARE : 1 + rank;
+            }
+            case STATES -> SPARE;
+        };
+    }
+
+    /** Whether spare parts and sealed blocks are worth downloading while there is room. */
+    boolean wantsEverything() {
+        return !duties.get().isShared()
+                || 2 * catalog.get().bytes() + HORIZON_BLOCKS * budget.blockBytes() < budget.limitBytes();
+    }
+
+    /** The room for a download of that tier and age, if all that is worth less made way. */
+    long roomFor(int tier, long last) {
+        long limit = refillLimit();
+        if (budget.cachedBytes() < limit / 2 && local.parts().size() < MOST_PARTS / 2) {
+            return limit - budget.cachedBytes();
+        }
+        List<LocalPart> better = local.parts().stream()
+                .filter(held -> {
+                    int other = tier(held.part());
+                    return other < tier || (other == tier && held.part().run().last() >= last);
+                })
+                .toList();
+        long taken = tier == SPARE
+                ? budget.cachedBytes()
+                : better.stream().mapToLong(LocalPart::bytes).sum();
+        return better.size() >= MOST_PARTS / 10 * 9 ? 0 : limit - taken;
+    }
+
+    /** Downloads stop short of the limit, which wavers, or they would be evicted and fetched over and over. */
+    long refillLimit() {
+        return budget.cacheLimitBytes() / 20 * 19;
+    }
+
+    /** Evicts until the cache is within its limit. */
+    synchronized void trim() throws IOException {
+        local.deleteDamaged();
+        long limit = budget.cacheLimitBytes();
+        if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
+            return;
+        }
+        record Ranked(LocalPart held, int tier) {}
+        List<Ranked> worstFirst = local.parts().stream()
+                .map(held -> new Ranked(held, tier(held.part())))
+                .sorted(Comparator.comparingInt((Ranked each) -> -each.tier())
+                        .thenComparingLong(each -> each.held().part().run().last()))
+                .toList();
+        boolean blocksGone = false;
+        for (Ranked next : worstFirst) {
+            if (next.tier() != SPARE && !blocksGone) {
+                blocks.evict(budget.cachedBytes() - limit);
+                blocksGone = true;
+            }
+            if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
+                return;
+            }
+            local.delete(next.held());
+        }
+        blocks.evict(budget.cachedBytes() - limit);
+    }
+
+    /** Deletes the parts of one kind whose entries this replica has in a wider run, or no longer needs. */
+    synchronized void dropReplaced(RunKind kind) throws IOException {
+        List<SortedRun> sealed =
+                catalog.get().runs(kind).stream().map(SizedRun::run).toList();
+        List<SortedRun> held = local.runs(kind);
+        boolean everything = wantsEverything();
+        for (SortedRun run : held) {
+            List<SortedRun> successors = Stream.concat(sealed.stream(), held.stream())
+                    .distinct()
+                    .filter(other -> other.isWiderThan(run)
+                            || (other.covers(run) && sealed.contains(other) && !other.equals(run)))
+                    .toList();
+            for (Part part :
+                    successors.isEmpty() ? List.<Part>of() : run.parts().toList()) {
+                LocalPart file = local.get(part);
+                if (file != null
+                        && successors.stream()
+                                .anyMatch(other -> replaces(other, part, !everything && sealed.contains(other)))) {
+                    local.delete(file);
+                }
+            }
+        }
+    }
+
+    private boolean replaces(SortedRun successor, Part part, boolean withoutSpares) {
+        return successor.partsOverlapping(part).stream()
+                .allMatch(other -> local.has(other) || (withoutSpares && tier(other) == SPARE));
+    }
+}

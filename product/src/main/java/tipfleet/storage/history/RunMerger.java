@@ -1,0 +1,94 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.DutyCycle;
+import tipfleet.storage.run.Part;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.SizedRun;
+
+/** Merges runs a part at a time, lowest level first, and sees each merge sealed. One thread owns it. */
+final class RunMerger {
+    private static final double CORE_SHARE = 0.12;
+    private static final long LONGEST_POLL_NANOS = 15_000_000_000L;
+
+    private final RunPolicy policy;
+    private final SealingJob.Tools tools;
+    private final DutyCycle pace = new DutyCycle();
+    private final MergeSource source;
+    private final Map<SizedRun, SealingJob> jobs = new LinkedHashMap<>();
+    private Catalog planned = Catalog.EMPTY;
+    private Duties plannedFor = Duties.UNKNOWN;
+
+    RunMerger(RunPolicy policy, SealingJob.Tools tools, Supplier<Catalog> catalog) {
+        this.policy = policy;
+        this.tools = tools;
+        source = new MergeSource(tools.local(), tools.archived(), tools.files(), catalog, policy, pace);
+    }
+
+    /** Whether this disk has all that the part would be merged from. Any thread may ask. */
+    boolean canMerge(Part part) {
+        return source.isAtHand(part);
+    }
+
+    /** A merge may be sealed before this replica has done its share. Then {@code unmerged} names a part that is left. */
+    TaskStep step(Catalog catalog, Duties duties, Supplier<@Nullable Part> unmerged) throws IOException {
+        if (!duties.areKnown()) {
+            return TaskStep.IDLE;
+        }
+        plan(catalog, duties);
+        jobs.values().removeIf(SealingJob::isSealed);
+        boolean urgent = jobs.keySet().stream().anyMatch(merge -> policy.isOverdue(merge, catalog));
+        pace.setShare(tools.timing().paced() && !urgent ? CORE_SHARE : 1);
+        Part left = unmerged.get();
+        if (left != null) {
+            source.build(List.of(left), PartFiles.Draft::keep);
+            return TaskStep.WORKED;
+        }
+        return advanceJobs(duties);
+    }
+
+    /** A job that fails, say for want of an input that only the archive has, does not hold up the others. */
+    private TaskStep advanceJobs(Duties duties) throws IOException {
+        IOException failure = null;
+        for (SealingJob job : jobs.values()) {
+            try {
+                if (job.build(duties)) {
+                    return TaskStep.WORKED;
+                }
+                job.await(LONGEST_POLL_NANOS);
+            } catch (ArchiveAwayException | DamagedFileException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+        return jobs.isEmpty() ? TaskStep.IDLE : TaskStep.WAITING;
+    }
+
+    private void plan(Catalog catalog, Duties duties) {
+        if (catalog.equals(planned) && duties.equals(plannedFor)) {
+            return;
+        }
+        planned = catalog;
+        plannedFor = duties;
+        Map<SizedRun, SealingJob> before = Map.copyOf(jobs);
+        jobs.clear();
+        for (SizedRun merge : policy.merges(catalog, duties.isShared())) {
+            SealingJob running = before.get(merge);
+            jobs.put(
+                    merge,
+                    running == null
+                            ? new SealingJob(List.of(merge), catalog.shards(), source, catalog::with, tools)
+                            : running);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.Search;
+
+/**
+ * A replica's sealed history: searches of it, and the background work that keeps it. It starts no threads. Any thread may
+ * search, and each method that returns a {@link TaskStep} belongs to one thread of its own.
+ */
+public final class SharedHistory implements AutoCloseable {
+    private static final long IDLE_POLL_NANOS = 20_000_000_000L;
+
+    /**
+     * What history needs of the rest of a store.
+     *
+     * @param catalog the catalog that the store has adopted
+     */
+    public record Host(
+            Path runsFolder,
+            Path staging,
+            DiskBudget budget,
+            Supplier<Catalog> catalog,
+            WindowBlocks window,
+            SealedBlocks sealed) {}
+
+    private final Supplier<Catalog> catalog;
+    private final HistoryTiming timing;
+    private final LocalRuns local;
+    private final ArchivedCatalogs catalogs;
+    private final Retention retention;
+    private final RemoteSearch remote;
+    private final SegmentSealer sealer;
+    private final RunMerger merger;
+    private final Refiller refiller;
+    private final ArchiveCollector collector;
+    private Iterator<LocalPart> unscrubbed = Collections.emptyIterator();
+    private volatile Duties duties = Duties.UNKNOWN;
+
+    public SharedHistory(
+            Host host,
+            Archive archive,
+            PeerSearch peers,
+            RunPolicy policy,
+            HistoryTiming timing,
+            HistoryCounters counters)
+            throws IOException {
+        this.catalog = host.catalog();
+        this.timing = timing;
+        local = new LocalRuns(host.runsFolder());
+        ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads);
+        catalogs = new ArchivedCatalogs(archive);
+        catalogs.learn(catalog.get());
+        retention = new Retention(local, host.budget(), host.sealed(), catalog, this::duties);
+        PartFiles files = new PartFiles(host.staging(), host.budget(), local, archived, retention, counters);
+        SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, timing);
+        remote = new RemoteSearch(local, archived, peers, counters);
+        sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
+        merger = new RunMerger(policy, tools, catalog);
+        refiller = new Refiller(tools, merger);
+        collector = new ArchiveCollector(archive, catalogs, timing, counters);
+    }
+
+    public void assign(Duties assigned) {
+        duties = assigned;
+    }
+
+    public Duties duties() {
+        return duties;
+    }
+
+    /**
+     * The whole answer to a search of sealed heights. If it is not on this disk, this throws {@link NotCoveredException},
+     * or waits as {@link SlowReads} allows.
+     */
+    public List<RunEntry> search(Search search, Shards shards) {
+        List<RunEntry> found = new ArrayList<>();
+        long unsearchedTop = local.search(search, shards, found);
+        return unsearchedTop < search.bottom()
+                ? found
+                : remote.finish(search, new Findings(found, unsearchedTop), catalog.get(), duties);
+    }
+
+    /** Answers a peer from this disk alone, as far down as it can. */
+    public Findings searchHere(Search search) {
+        Shards shards = sealer.knownShards(catalog.get());
+        List<RunEntry> found = new ArrayList<>();
+        return new Findings(found, shards == null ? search.top() : local.search(search, shards, found));
+    }
+
+    /** The most that the archive is known to have. The store adopts it when it has caught up with it. */
+    public Catalog newestCatalog() {
+        return catalogs.newest();
+    }
+
+    /** Reads the archive's catalog, at once if {@code urgent} and otherwise only now and then. */
+    public void refreshCatalog(boolean urgent) throws IOException {
+        catalogs.refresh(timing.clock().getAsLong(), urgent ? 0 : IDLE_POLL_NANOS);
+    }
+
+    /** Works on the first segment of the entries above that catalog. It is idle when this replica's share is done. */
+    public TaskStep sealSegment(Catalog below, List<Settled> window) throws IOException {
+        return sealer.step(below, window, duties);
+    }
+
+    public TaskStep merge() throws IOException {
+        return merger.step(catalog.get(), duties, refiller::nextToMerge);
+    }
+
+    public TaskStep refill() throws IOException {
+        return duties.areKnown() ? refiller.step(catalog.get(), duties) : TaskStep.IDLE;
+    }
+
+    public TaskStep collect() throws IOException {
+        return collector.step(duties);
+    }
+
+    /** Whether {@link #refill} has balances or block records left to fetch. Only its thread may ask. */
+    public boolean lacksEssentials() {
+        return refiller.lacksEssentials(catalog.get());
+    }
+
+    /** The room that sealed blocks may be downloaded into. */
+    public long roomForBlocks(long cachedBytes) {
+        return duties.areKnown() && retention.wantsEverything() ? retention.refillLimit() - cachedBytes : 0;
+    }
+
+    /** Deletes what a new catalog has made needless. */
+    public void dropReplaced() throws IOException {
+        if (duties.areKnown()) {
+            for (RunKind kind : RunKind.values()) {
+                retention.dropReplaced(kind);
+            }
+        }
+    }
+
+    /** Deletes the parts that were cut from blocks above that height, which nothing vouches for after a skip. */
+    public void dropAbove(long height) throws IOException {
+        for (LocalPart held : List.copyOf(local.parts())) {
+            if (held.part().run().last() > height) {
+                local.delete(held);
+            }
+        }
+    }
+
+    /** Checks one part on this disk, going round them all, and returns its size. */
+    public long scrub() throws IOException {
+        unscrubbed =
+                unscrubbed.hasNext() ? unscrubbed : List.copyOf(local.parts()).iterator();
+        LocalPart next = unscrubbed.hasNext() ? unscrubbed.next() : null;
+        Shards shards = sealer.knownShards(catalog.get());
+        return next != null && shards != null && local.has(next.part()) && local.verify(next, shards)
+                ? next.bytes()
+                : 0;
+    }
+
+    /** Evicts until the cache is within its limit. Until the roster is known, that could hit this replica's own share. */
+    public void trim() throws IOException {
+        if (duties.areKnown()) {
+            retention.trim();
+        }
+    }
+
+    public long cachedBytes() {
+        return local.bytes();
+    }
+
+    /** About how much of its share this replica has yet to download. */
+    public long missingBytes() {
+        return refiller.missingBytes();
+    }
+
+    public long damagedParts() {
+        return local.damagedCount();
+    }
+
+    @Override
+    public void close() {
+        local.close();
+    }
+}

@@ -1,0 +1,11 @@
+package tipfleet.storage.history;
+
+import java.io.IOException;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.run.SegmentCutter;
+
+/** The files of the settled blocks that are not sealed yet. */
+public interface WindowBlocks extends SegmentCutter.Blocks {
+    /** Returns only when the archive has the block. */
+    void archive(BlockInfo block) throws IOException;
+}

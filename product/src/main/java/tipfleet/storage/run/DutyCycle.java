@@ -1,0 +1,41 @@
+package tipfleet.storage.run;
+
+import java.io.InterruptedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Spreads one thread's long job out, so that it takes only a share of a core. A low priority is not enough: a small
+ * virtual machine that is more than half busy is stalled by its host, queries and all.
+ */
+public final class DutyCycle {
+    private static final long SLICE_NANOS = 2_000_000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private double share = 1;
+    private long sliceStartNanos = System.nanoTime();
+    private long sliceStartCpuNanos = -1;
+
+    /** A share of 1 means no pauses. */
+    public void setShare(double share) {
+        this.share = share;
+    }
+
+    /** Sleeps if the job is ahead of its share. Time that it waited for the core or the disk counts as rest. */
+    public void pause() throws InterruptedIOException {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new InterruptedIOException("the replica is stopping");
+        }
+        long elapsed = System.nanoTime() - sliceStartNanos;
+        if (elapsed < SLICE_NANOS) {
+            return;
+        }
+        long cpuNanos = THREADS.getCurrentThreadCpuTime();
+        if (share < 1 && sliceStartCpuNanos >= 0) {
+            LockSupport.parkNanos((long) (Math.min(cpuNanos - sliceStartCpuNanos, 10 * SLICE_NANOS) / share) - elapsed);
+        }
+        sliceStartNanos = System.nanoTime();
+        sliceStartCpuNanos = cpuNanos;
+    }
+}

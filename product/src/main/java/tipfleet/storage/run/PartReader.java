@@ -1,0 +1,209 @@
+package tipfleet.storage.run;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.blockfile.DamagedFileException;
+
+/** Reads a part's file. Any thread may use it. It throws {@link DamagedFileException} rather than trust a bad byte. */
+public final class PartReader {
+    private static final int SCAN_BYTES = 256 * 1024;
+
+    private final Part part;
+    private final Shards shards;
+    private final PartBytes file;
+    private final PartLayout layout;
+
+    public PartReader(Part part, Shards shards, PartBytes file) throws IOException {
+        this.part = part;
+        this.shards = shards;
+        this.file = file;
+        layout = PartLayout.read(file, part, shards);
+    }
+
+    /** Adds the entries that the search asks for, until {@code found} has as many as its limit. */
+    public void find(Search search, List<RunEntry> found) throws IOException {
+        RunKey key = search.key();
+        if (!mayContain(key.point())) {
+            return;
+        }
+        boolean bounded = search.kind() != RunKind.BALANCES;
+        Cursor entry = new Cursor(pageBefore(key.point(), bounded ? search.top() : Long.MAX_VALUE), key.point(), 0);
+        while (found.size() < search.limit() && entry.next()) {
+            if (!entry.hasKey(key)) {
+                continue;
+            }
+            if (bounded && entry.height < search.bottom()) {
+                return;
+            }
+            if (!bounded
+                    || entry.height < search.top()
+                    || (entry.height == search.top() && entry.index < search.beforeIndex())) {
+                ByteBuffer value = ByteBuffer.wrap(entry.bytes, entry.valueAt, entry.valueLength);
+                found.add(new RunEntry(entry.height, entry.index, Bytes.read(value, entry.valueLength)));
+            }
+        }
+    }
+
+    /** A cursor before the entries that also lie in a part of another run. It reads many pages at a time. */
+    public RunCursor scan(Part range) throws IOException {
+        long from = range.firstPoint();
+        Cursor all = new Cursor(pageBefore(from, Long.MAX_VALUE), range.lastPoint(), SCAN_BYTES);
+        all.firstPoint = from;
+        return all;
+    }
+
+    /** Checks every byte that a read could use. */
+    public void verify() throws IOException {
+        Cursor pages = new Cursor(0, -1, SCAN_BYTES);
+        boolean more = true;
+        while (more) {
+            more = pages.nextPage();
+        }
+        for (int block = 0; block < layout.filterBlocks(); block++) {
+            boolean _ = filterHas(block, 0);
+        }
+    }
+
+    private boolean mayContain(long point) throws IOException {
+        return filterHas(PartLayout.scale(point, part, layout.filterBlocks()), PartLayout.filterBits(point));
+    }
+
+    private boolean filterHas(int block, long bits) throws IOException {
+        long at = layout.filterBlockAt(block);
+        long check = layout.filterCheck(block);
+        long all = 1;
+        for (int word = 0; word < PartLayout.FILTER_WORDS; word++, at += Long.BYTES) {
+            long value = file.word(at);
+            check = PartLayout.foldFilterWord(check, value);
+            all &= value >>> (bits >>> (6 * word));
+        }
+        if (check != file.word(at)) {
+            throw damaged(at);
+        }
+        return all != 0;
+    }
+
+    /**
+     * The last page that starts before the entries of this point and height, or else the first page. Points are spread
+     * evenly, so it guesses, and gallops from there. The probes are not checked: a bad one can only lead too low, which
+     * costs a longer scan, or to a page whose own entry is bad, which the cursor checks.
+     */
+    private int pageBefore(long point, long height) throws IOException {
+        boolean inside = Long.compareUnsigned(point, part.firstPoint()) > 0;
+        int guess = inside ? PartLayout.scale(point, part, layout.pageCount()) : 0;
+        int low = 0;
+        int high = layout.pageCount();
+        for (int probe = guess, step = 4; probe > low && probe < high; step *= 2) {
+            if (startsBefore(probe, point, height)) {
+                low = probe;
+                probe += step;
+            } else {
+                high = probe;
+                probe -= step;
+            }
+        }
+        while (high - low > 1) {
+            int middle = (low + high) >>> 1;
+            if (startsBefore(middle, point, height)) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private boolean startsBefore(int page, long point, long height) throws IOException {
+        long at = layout.directoryEntryAt(page);
+        int order = Long.compareUnsigned(file.word(at), point);
+        return order < 0 || (order == 0 && file.word(at + Long.BYTES) > height);
+    }
+
+    private int checkedPosition(int page) throws IOException {
+        long at = layout.directoryEntryAt(page);
+        long last = file.word(at + 2 * Long.BYTES);
+        int position = (int) (last >>> 32);
+        if ((int) last != layout.directoryCheck(page, file.word(at), file.word(at + Long.BYTES), position)) {
+            throw damaged(at);
+        }
+        return position;
+    }
+
+    private DamagedFileException damaged(long position) {
+        return new DamagedFileException(part + " fails its check near byte " + position);
+    }
+
+    private final class Cursor extends RunCursor {
+        /** A history page in a busy account takes several pages, so later reads are longer than the first. */
+        private static final int FOLLOWING_READ_BYTES = 16 * 1024;
+
+        private final long lastPoint;
+        private long firstPoint;
+        private int readBytes;
+        private int nextPage;
+        private int bytesPosition;
+        private int at;
+        private int end;
+
+        Cursor(int page, long lastPoint, int readBytes) {
+            this.nextPage = page;
+            this.lastPoint = lastPoint;
+            this.readBytes = readBytes;
+        }
+
+        @Override
+        boolean next() throws IOException {
+            do {
+                if (at == end && !nextPage()) {
+                    return false;
+                }
+                int lead = (int) varint();
+                if ((lead & 1) != 0) {
+                    readKey(at, part.run().kind(), shards);
+                    at += part.run().kind().keyBytes();
+                }
+                height = part.run().first() + varint();
+                index = (int) (varint() - 1);
+                valueAt = at;
+                valueLength = lead >>> 1;
+                at += valueLength;
+            } while (Long.compareUnsigned(point, firstPoint) < 0);
+            return Long.compareUnsigned(point, lastPoint) <= 0;
+        }
+
+        boolean nextPage() throws IOException {
+            int start = checkedPosition(nextPage);
+            if (nextPage == layout.pageCount()
+                    || Long.compareUnsigned(file.word(layout.directoryEntryAt(nextPage)), lastPoint) > 0) {
+                return false;
+            }
+            int stop = checkedPosition(++nextPage);
+            if (stop > bytesPosition + bytes.length) {
+                bytes = new byte[Math.max(stop - start, Math.min(readBytes, layout.filterAt() - start))];
+                bytesPosition = start;
+                file.read(start, bytes);
+                readBytes = Math.max(readBytes, FOLLOWING_READ_BYTES);
+            }
+            at = start - bytesPosition;
+            end = stop - bytesPosition - Integer.BYTES;
+            if (intAt(end) != PartLayout.pageCheck(layout.seal(), start, bytes, at, end - at)) {
+                throw damaged(start);
+            }
+            return true;
+        }
+
+        private long varint() {
+            long value = 0;
+            for (int shift = 0; ; shift += 7) {
+                byte next = bytes[at++];
+                value |= (next & 0x7FL) << shift;
+                if (next >= 0) {
+                    return value;
+                }
+            }
+        }
+    }
+}

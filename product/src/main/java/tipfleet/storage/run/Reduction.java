@@ -1,0 +1,101 @@
+package tipfleet.storage.run;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.blockfile.EncodedTransaction;
+
+/**
+ * Decides what a part keeps of the entries that a cut or a merge gives it.
+ *
+ * <p>With a limit of 2 whole transactions and 3 entries a block, an account's history 9.4 9.1 8.7 8.6 8.5 8.2 8.0 7.3
+ * (height and index) becomes: 9.4 and 9.1 whole, pointers to 8.7, 8.6 and 8.5, a {@link RunEntry#MORE} for block 8, and a
+ * pointer to 7.3. So even an account in every payment takes a few hundred bytes a block.
+ */
+public final class Reduction {
+    /** A transaction stays a pointer if its copies, one for each party, would take more than this. */
+    static final int LARGEST_WHOLE_BYTES = 16 * 1024;
+
+    /** Too short to name enough parties to pass that limit. */
+    private static final int SHORT_BYTES = 512;
+
+    /** Reads the transactions that pointers lead to. */
+    @FunctionalInterface
+    public interface Bodies {
+        EncodedTransaction read(long height, int position) throws IOException;
+    }
+
+    private final RunPolicy policy;
+    private final @Nullable Bodies bodies;
+
+    /** Without {@code bodies}, pointers stay pointers. */
+    public Reduction(RunPolicy policy, @Nullable Bodies bodies) {
+        this.policy = policy;
+        this.bodies = bodies;
+    }
+
+    /** Writes a whole part. */
+    public void write(RunKind kind, RunCursor entry, PartWriter out) throws IOException {
+        switch (kind) {
+            case HISTORY -> writeHistories(entry, out);
+            case BALANCES -> writeNewest(entry, out);
+            case BLOCKS, TRANSACTIONS, STATES -> {
+                while (entry.next()) {
+                    out.add(entry, entry.valueLength, kind == RunKind.TRANSACTIONS ? body(entry, false) : null);
+                }
+            }
+        }
+        out.finish();
+    }
+
+    private static void writeNewest(RunCursor entry, PartWriter out) throws IOException {
+        while (entry.next()) {
+            if (!out.endsWithKeyOf(entry)) {
+                out.add(entry, entry.valueLength, null);
+            }
+        }
+    }
+
+    private void writeHistories(RunCursor entry, PartWriter out) throws IOException {
+        int ofAccount = 0;
+        int ofBlock = 0;
+        long height = -1;
+        boolean blockEnded = false;
+        while (entry.next()) {
+            boolean newAccount = !out.endsWithKeyOf(entry);
+            ofAccount = newAccount ? 0 : ofAccount;
+            if (newAccount || entry.height != height) {
+                height = entry.height;
+                ofBlock = 0;
+                blockEnded = false;
+            }
+            if (blockEnded) {
+                continue;
+            }
+            boolean recent = ofAccount < policy.wholePerAccount();
+            if (entry.index == RunEntry.MORE || (!recent && ofBlock >= policy.pointersPerBlock())) {
+                entry.index = RunEntry.MORE;
+                out.add(entry, 0, null);
+                blockEnded = true;
+            } else if (recent) {
+                out.add(entry, entry.valueLength, body(entry, true));
+            } else {
+                out.add(entry, TransactionValue.POINTER_BYTES, null);
+            }
+            ofAccount++;
+            ofBlock++;
+        }
+    }
+
+    private @Nullable ByteBuffer body(RunCursor pointer, boolean forEachParty) throws IOException {
+        if (bodies == null) {
+            return null;
+        }
+        EncodedTransaction transaction = bodies.read(pointer.height, pointer.intAt(pointer.valueAt));
+        ByteBuffer body = transaction.bytes();
+        long copies = forEachParty && body.remaining() > SHORT_BYTES
+                ? transaction.parties().size()
+                : 1;
+        return copies * body.remaining() <= LARGEST_WHOLE_BYTES ? body : null;
+    }
+}

@@ -1,0 +1,141 @@
+package tipfleet.storage.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.shard.Shards;
+
+/**
+ * Decides which runs there should be. It looks only at the settled log and the catalog, so every replica plans the same
+ * runs without talking to the others. All replicas of a fleet must therefore have the same policy.
+ *
+ * @param segmentBlocks the usual length of a segment
+ * @param segmentBytes a segment of less than this grows, to at most eight times the usual length
+ * @param fanIn how many runs of one level are merged into one of the next
+ * @param partBytes about the most that a part should take
+ * @param wholePerAccount how many of an account's newest transactions a run may keep whole
+ * @param pointersPerBlock beyond those, how many pointers it keeps for one account into one block
+ */
+public record RunPolicy(
+        int segmentBlocks, long segmentBytes, int fanIn, long partBytes, int wholePerAccount, int pointersPerBlock) {
+    /** 51 whole transactions are two pages of 25, and one more to tell whether a third follows. */
+    public static final RunPolicy DEFAULT = new RunPolicy(32, 2_000_000, 8, 16 << 20, 51, 16);
+
+    /** Very large blocks make shorter segments, so that the window stays within a small disk. */
+    private static final long LARGEST_SEGMENT_BYTES = 1_000_000_000;
+
+    private static final int LONGEST_SEGMENT_MULTIPLE = 8;
+
+    /** Three days of full-size blocks. The busiest account's entries must fit one part, and a merge must end. */
+    private static final int HIGHEST_LEVEL = 4;
+
+    /** A sharded run is split into a part for each slot, unless the parts would be under this share of the usual. */
+    private static final int SMALLEST_PART_SHARE = 16;
+
+    private static final int MOST_PART_BITS = 24;
+
+    /** The segment that these entries begin with, or null if it is not complete yet. */
+    public @Nullable Segment firstSegment(List<Settled> entries) {
+        int blocks = 0;
+        long bytes = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            if (!entries.get(i).abandoned()) {
+                blocks++;
+                bytes += entries.get(i).block().sizeBytes();
+                if ((blocks >= segmentBlocks && bytes >= segmentBytes)
+                        || blocks >= LONGEST_SEGMENT_MULTIPLE * segmentBlocks
+                        || bytes >= LARGEST_SEGMENT_BYTES) {
+                    return new Segment(entries.subList(0, i + 1));
+                }
+            }
+        }
+        return null;
+    }
+
+    /**
+     * The runs to cut from a segment.
+     *
+     * @param shared whether the fleet shares out its history, and so keeps transactions whole in its runs
+     */
+    public List<SizedRun> cut(Segment segment, Shards shards, boolean shared) {
+        List<BlockInfo> blocks = segment.finalBlocks();
+        long first = blocks.getFirst().height();
+        long mark = shards.point(blocks.getLast().hash());
+        return Stream.of(RunKind.values())
+                .map(kind -> {
+                    long bytes = estimate(kind, segment, shared);
+                    int bits = Math.min(Shards.SLOT_BITS, partBits(kind, bytes, shared));
+                    return new SizedRun(
+                            new SortedRun(kind, first, blocks.getLast().height(), mark, bits), 0, bytes);
+                })
+                .toList();
+    }
+
+    /** The merges that are due, lowest level first: at most one for each kind and level, of the oldest runs there. */
+    public List<SizedRun> merges(Catalog catalog, boolean shared) {
+        List<SizedRun> merges = new ArrayList<>();
+        for (int level = 0; level < HIGHEST_LEVEL; level++) {
+            for (RunKind kind : RunKind.values()) {
+                List<SizedRun> inputs = inputs(catalog.runs(kind), kind, level);
+                if (!inputs.isEmpty()) {
+                    SortedRun last = inputs.getLast().run();
+                    long bytes = inputs.stream().mapToLong(SizedRun::bytes).sum();
+                    int bits = partBits(kind, bytes, shared);
+                    SortedRun merged =
+                            new SortedRun(kind, inputs.getFirst().run().first(), last.last(), last.mark(), bits);
+                    merges.add(new SizedRun(merged, level + 1, bytes));
+                }
+            }
+        }
+        return merges;
+    }
+
+    /** Whether half as many runs again have piled up behind a merge, so that it should not be paced. */
+    public boolean isOverdue(SizedRun merge, Catalog catalog) {
+        RunKind kind = merge.run().kind();
+        return atLevel(catalog.runs(kind), merge.level() - 1).size() * 2 >= 3 * inputCount(kind);
+    }
+
+    /** Balances are folded into one base, since tiers would each hold most accounts again. */
+    private List<SizedRun> inputs(List<SizedRun> runs, RunKind kind, int level) {
+        List<SizedRun> candidates = atLevel(runs, level);
+        if (candidates.size() < inputCount(kind)) {
+            return List.of();
+        }
+        List<SizedRun> oldest = candidates.subList(0, inputCount(kind));
+        return kind == RunKind.BALANCES ? runs.subList(0, runs.indexOf(oldest.getLast()) + 1) : oldest;
+    }
+
+    private int inputCount(RunKind kind) {
+        return kind == RunKind.BALANCES ? 2 * fanIn : fanIn;
+    }
+
+    private static List<SizedRun> atLevel(List<SizedRun> runs, int level) {
+        return runs.stream().filter(each -> each.level() == level).toList();
+    }
+
+    private int partBits(RunKind kind, long bytes, boolean shared) {
+        int spread = Math.min(Shards.SLOT_BITS, bitsFor(bytes, partBytes / SMALLEST_PART_SHARE));
+        return Math.min(MOST_PART_BITS, Math.max(bitsFor(bytes, partBytes), shared && kind.isSharded() ? spread : 0));
+    }
+
+    private static int bitsFor(long bytes, long partBytes) {
+        return Long.SIZE - Long.numberOfLeadingZeros(bytes / partBytes);
+    }
+
+    /** From the synthetic ledger's proportions. A header does not tell how many accounts its block changes. */
+    private static long estimate(RunKind kind, Segment segment, boolean shared) {
+        long transactions = segment.finalBlocks().stream()
+                .mapToLong(block -> block.header().transactionCount())
+                .sum();
+        long bodies = Math.min(segment.bytes(), 400 * transactions);
+        return switch (kind) {
+            case BLOCKS -> 400L * segment.entries().size();
+            case BALANCES, STATES -> segment.bytes() - bodies + Math.min(bodies, 40 * transactions);
+            case TRANSACTIONS, HISTORY -> 45 * transactions + (shared ? segment.bytes() : 0);
+        };
+    }
+}

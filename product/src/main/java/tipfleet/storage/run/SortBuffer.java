@@ -1,0 +1,171 @@
+package tipfleet.storage.run;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.shard.Shards;
+
+/**
+ * Sorts a segment's entries, which must be added oldest first. They are dealt into a bucket for each slot, and each
+ * bucket is sorted when it is read, while it fits the processor's cache. Buckets wait off the heap, where they are not
+ * copied by collections and leave no garbage behind. One thread owns it.
+ */
+final class SortBuffer implements AutoCloseable {
+    private static final int CHUNK_BYTES = 4096;
+    private static final int SLAB_BYTES = 1 << 20;
+
+    /** After the key: the height above the run's first (2), the index (4) and the value's length (1). */
+    private static final int FIELD_BYTES = Short.BYTES + Integer.BYTES + 1;
+
+    private final SortedRun run;
+    private final Shards shards;
+    private final @Nullable Bucket[] buckets = new Bucket[Shards.SLOTS];
+    private final Arena arena = Arena.ofConfined();
+    private MemorySegment slab = MemorySegment.NULL;
+
+    private static final class Bucket {
+        final ByteBuffer newest = ByteBuffer.allocate(CHUNK_BYTES);
+        final List<MemorySegment> chunks = new ArrayList<>();
+        int entries;
+    }
+
+    /** Keeps only the entries of those parts, each of which must be whole slots. */
+    SortBuffer(List<Part> parts, Shards shards) {
+        this.run = parts.getFirst().run();
+        this.shards = shards;
+        parts.stream().flatMapToInt(Part::slots).forEach(slot -> buckets[slot] = new Bucket());
+    }
+
+    boolean wants(long point) {
+        return buckets[Shards.slot(point)] != null;
+    }
+
+    /** Starts an entry that it {@link #wants}. The caller puts its value, of up to 255 bytes, in the result. */
+    ByteBuffer add(RunKey key, long height, int index, int valueLength) {
+        Bucket bucket = Objects.requireNonNull(buckets[Shards.slot(key.point())]);
+        ByteBuffer out = bucket.newest;
+        if (out.remaining() < run.kind().keyBytes() + FIELD_BYTES + valueLength) {
+            spill(bucket);
+        }
+        bucket.entries++;
+        RunCursor.putKey(out, run.kind(), key.w0(), key.w1(), key.w2(), key.w3());
+        return out.putShort((short) (height - run.first())).putInt(index).put((byte) valueLength);
+    }
+
+    RunCursor sorted(Part part) {
+        return new Cursor(part.slots().iterator());
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+    }
+
+    private void spill(Bucket bucket) {
+        int length = bucket.newest.position();
+        if (slab.byteSize() < length) {
+            slab = arena.allocate(SLAB_BYTES);
+        }
+        MemorySegment.copy(bucket.newest.array(), 0, slab, ValueLayout.JAVA_BYTE, 0, length);
+        bucket.chunks.add(slab.asSlice(0, length));
+        slab = slab.asSlice(length);
+        bucket.newest.clear();
+    }
+
+    private final class Cursor extends RunCursor {
+        private final Iterator<Integer> slots;
+        private final int keyBytes = run.kind().keyBytes();
+
+        /** For each entry, its point's bits below the slot, and in the lowest bits the complement of its place. */
+        private long[] order = {};
+
+        private long placeMask;
+        private int count;
+        private int next;
+
+        Cursor(Iterator<Integer> slots) {
+            this.slots = slots;
+        }
+
+        @Override
+        boolean next() {
+            while (next == count) {
+                if (!slots.hasNext()) {
+                    return false;
+                }
+                load(Objects.requireNonNull(buckets[slots.next()]));
+            }
+            int at = place(next++);
+            readKey(at, run.kind(), shards);
+            height = run.first() + (intAt(at + keyBytes) >>> Short.SIZE);
+            index = intAt(at + keyBytes + Short.BYTES);
+            valueAt = at + keyBytes + FIELD_BYTES;
+            valueLength = Byte.toUnsignedInt(bytes[valueAt - 1]);
+            return true;
+        }
+
+        private void load(Bucket bucket) {
+            int length = gather(bucket);
+            count = bucket.entries;
+            next = 0;
+            order = order.length < count ? new long[count + count / 8] : order;
+            placeMask = -1L >>> Long.numberOfLeadingZeros(length | 1L);
+            for (int i = 0, at = 0; i < count; i++) {
+                readKey(at, run.kind(), shards);
+                order[i] = ((point << Shards.SLOT_BITS ^ Long.MIN_VALUE) & ~placeMask) | (~at & placeMask);
+                at += keyBytes + FIELD_BYTES;
+                at += Byte.toUnsignedInt(bytes[at - 1]);
+            }
+            Arrays.sort(order, 0, count);
+            untie();
+        }
+
+        private int gather(Bucket bucket) {
+            long spilled =
+                    bucket.chunks.stream().mapToLong(MemorySegment::byteSize).sum();
+            int length = Math.toIntExact(spilled + bucket.newest.position());
+            bytes = bytes.length < length ? new byte[length + length / 8] : bytes;
+            int at = 0;
+            for (MemorySegment chunk : bucket.chunks) {
+                MemorySegment.copy(chunk, ValueLayout.JAVA_BYTE, 0, bytes, at, (int) chunk.byteSize());
+                at += (int) chunk.byteSize();
+            }
+            bucket.newest.get(0, bytes, at, length - at);
+            return length;
+        }
+
+        /** Orders the rare entries whose points differ only in the bits that made room for the place. It is stable. */
+        private void untie() {
+            for (int i = 1; i < count; i++) {
+                for (int j = i; j > 0 && isTiedAndGreater(j - 1, j); j--) {
+                    long moved = order[j];
+                    order[j] = order[j - 1];
+                    order[j - 1] = moved;
+                }
+            }
+        }
+
+        private boolean isTiedAndGreater(int one, int other) {
+            if (((order[one] ^ order[other]) & ~placeMask) != 0
+                    || Arrays.equals(
+                            bytes, place(one), place(one) + keyBytes, bytes, place(other), place(other) + keyBytes)) {
+                return false;
+            }
+            readKey(place(one), run.kind(), shards);
+            long first = point;
+            readKey(place(other), run.kind(), shards);
+            return Long.compareUnsigned(first, point) > 0;
+        }
+
+        private int place(int rank) {
+            return (int) (~order[rank] & placeMask);
+        }
+    }
+}

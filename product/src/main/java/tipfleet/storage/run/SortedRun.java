@@ -1,0 +1,81 @@
+package tipfleet.storage.run;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the entries of one kind for a range of final heights. They are sorted by point, and stored as 2^partBits files,
+ * the {@link Part}s, each with an equal range of points.
+ *
+ * @param mark a hash of the last block's hash, so that runs of two chains never share a name
+ */
+public record SortedRun(RunKind kind, long first, long last, long mark, int partBits) {
+    private static final Pattern NAME =
+            Pattern.compile("([A-Z]+)-([0-7][0-9a-f]{15})-([0-7][0-9a-f]{15})-([0-9a-f]{16})-([12]?[0-9])");
+    private static final HexFormat HEX = HexFormat.of();
+
+    /** Null if it is not a run's {@link #name}. */
+    public static @Nullable SortedRun parse(String name) {
+        Matcher fields = NAME.matcher(name);
+        if (!fields.matches()
+                || Stream.of(RunKind.values()).noneMatch(kind -> kind.name().equals(fields.group(1)))) {
+            return null;
+        }
+        return new SortedRun(
+                RunKind.valueOf(fields.group(1)),
+                HexFormat.fromHexDigitsToLong(fields.group(2)),
+                HexFormat.fromHexDigitsToLong(fields.group(3)),
+                HexFormat.fromHexDigitsToLong(fields.group(4)),
+                Integer.parseInt(fields.group(5)));
+    }
+
+    public String name() {
+        return String.join(
+                "-",
+                kind.name(),
+                HEX.toHexDigits(first),
+                HEX.toHexDigits(last),
+                HEX.toHexDigits(mark),
+                Integer.toString(partBits));
+    }
+
+    public int partCount() {
+        return 1 << partBits;
+    }
+
+    public Stream<Part> parts() {
+        return IntStream.range(0, partCount()).mapToObj(index -> new Part(this, index));
+    }
+
+    /** The index of the part that has this point. */
+    public int partIndex(long point) {
+        return partBits == 0 ? 0 : (int) (point >>> (Long.SIZE - partBits));
+    }
+
+    /** This run's parts that have points of a part of another run. */
+    public List<Part> partsOverlapping(Part other) {
+        return IntStream.rangeClosed(partIndex(other.firstPoint()), partIndex(other.lastPoint()))
+                .mapToObj(index -> new Part(this, index))
+                .toList();
+    }
+
+    /** Whether it has every height of another run of its kind. */
+    public boolean covers(SortedRun other) {
+        return kind == other.kind && first <= other.first && other.last <= last;
+    }
+
+    /** Whether it has every height of another run of its kind, and more. */
+    public boolean isWiderThan(SortedRun other) {
+        return covers(other) && !other.covers(this);
+    }
+
+    @Override
+    public String toString() {
+        return kind + " " + first + "-" + last;
+    }
+}

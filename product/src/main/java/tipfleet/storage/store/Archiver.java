@@ -1,0 +1,101 @@
+package tipfleet.storage.store;
+
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.history.SharedHistory;
+import tipfleet.storage.history.TaskStep;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.Segment;
+
+/** Has the window's segments sealed, and moves the store on to each newer catalog. One thread calls {@link #step}. */
+final class Archiver {
+    private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+
+    /** A replica that has more sealed segments than this still to cut downloads its parts instead. */
+    private static final int MOST_SEGMENTS_BEHIND = 2;
+
+    private final SharedHistory history;
+    private final Settler settler;
+    private final RunPolicy policy;
+
+    /** The entries below this have been cut here, and are sealed. */
+    private long cutCount;
+
+    private volatile long skipLimit;
+    private volatile long skippedCount;
+    private volatile long warmedCount;
+
+    Archiver(SharedHistory history, Settler settler, RunPolicy policy) {
+        this.history = history;
+        this.settler = settler;
+        this.policy = policy;
+    }
+
+    /** Lets the store skip to a catalog of up to so many entries; 0 for none. */
+    void allowSkip(long settledCount) {
+        skipLimit = settledCount;
+    }
+
+    boolean isWarming() {
+        return warmedCount < skippedCount;
+    }
+
+    /** Says that the balances of a catalog with so many entries are here, or cannot be had. */
+    void warmed(long settledCount) {
+        warmedCount = settledCount;
+    }
+
+    TaskStep step() throws IOException {
+        Window window = settler.keeper().window();
+        Catalog newest = history.newestCatalog();
+        if (newest.settledCount() > window.settledCount() && newest.settledCount() <= skipLimit) {
+            skipTo(newest, window);
+            return TaskStep.WORKED;
+        }
+        cutCount = Math.max(cutCount, window.catalog().settledCount());
+        if (!newest.equals(window.catalog())
+                && newest.settledCount() <= window.settledCount()
+                && isCut(newest, window)) {
+            settler.adopt(newest);
+            history.dropReplaced();
+            history.trim();
+            return TaskStep.WORKED;
+        }
+        List<Settled> uncut = window.settledFrom(cutCount);
+        Segment segment = policy.firstSegment(uncut);
+        TaskStep step = history.sealSegment(newest, uncut);
+        if (step == TaskStep.IDLE && segment != null && history.duties().areKnown()) {
+            cutCount += segment.entries().size();
+            return TaskStep.WORKED;
+        }
+        if ((step == TaskStep.IDLE && history.duties().areKnown()) || skipLimit > 0) {
+            history.refreshCatalog(skipLimit > 0);
+        }
+        return step == TaskStep.IDLE && !history.newestCatalog().equals(newest) ? TaskStep.WORKED : step;
+    }
+
+    /** Until this replica has its own parts, the window answers for them faster than an owner would. */
+    private boolean isCut(Catalog catalog, Window window) {
+        long reached = cutCount;
+        for (int behind = 0; reached < catalog.settledCount(); behind++) {
+            Segment segment = policy.firstSegment(window.settledFrom(reached));
+            if (segment == null || behind == MOST_SEGMENTS_BEHIND) {
+                return true;
+            }
+            reached += segment.entries().size();
+        }
+        return reached == cutCount;
+    }
+
+    private void skipTo(Catalog catalog, Window window) throws IOException {
+        LOG.info("starting from the archive at height {}", catalog.topHeight());
+        history.dropAbove(window.catalog().topHeight());
+        skippedCount = catalog.settledCount();
+        settler.adopt(catalog);
+        history.dropReplaced();
+    }
+}

@@ -1,0 +1,121 @@
+package tipfleet.storage.store;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.runtime.os.Resources;
+import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.Parallel;
+import tipfleet.storage.history.SealedBlocks;
+import tipfleet.storage.history.SlowReads;
+import tipfleet.storage.history.TaskStep;
+
+/** The files of sealed blocks that this disk still has room for. The archive has them all. */
+final class BlockCache implements SealedBlocks {
+    private static final Duration LOOK_UP_TIME = Duration.ofSeconds(5);
+    private static final int REFILL_BLOCKS = 32;
+    private static final long REFILL_BYTES = 64 << 20;
+    private static final int DOWNLOADS_AT_ONCE = 4;
+
+    private final SealedFile sealed;
+    private final BlockFiles files;
+    private final Staging staging;
+    private final LongFunction<BlockInfo> finalBlock;
+
+    BlockCache(SealedFile sealed, BlockFiles files, Staging staging, LongFunction<BlockInfo> finalBlock) {
+        this.sealed = sealed;
+        this.files = files;
+        this.staging = staging;
+        this.finalBlock = finalBlock;
+    }
+
+    @Override
+    public void evict(long bytes) throws IOException {
+        synchronized (sealed) {
+            SealedState before = sealed.get();
+            try {
+                while (!sealed.get().cached().isEmpty()
+                        && before.cachedBytes() - sealed.get().cachedBytes() < bytes) {
+                    BlockInfo oldest = lookUp(sealed.get().cached().getFirst().first());
+                    sealed.set(sealed.get().minus(oldest));
+                    files.delete(oldest.hash());
+                }
+            } finally {
+                if (!sealed.get().equals(before)) {
+                    sealed.store(sealed.get());
+                }
+            }
+        }
+    }
+
+    /** Downloads a few of the newest blocks that are missing, if they fit that room. One thread calls it. */
+    TaskStep refill(long roomBytes) throws IOException {
+        List<BlockInfo> blocks = nextMissing(roomBytes).reversed();
+        if (blocks.isEmpty()) {
+            return TaskStep.IDLE;
+        }
+        try (Resources downloads = new Resources()) {
+            List<Staging.Download> files =
+                    Parallel.map(blocks, DOWNLOADS_AT_ONCE, block -> downloads.add(staging.download(block)));
+            install(blocks, files);
+        }
+        return TaskStep.WORKED;
+    }
+
+    /** A cached block near that height, going down; null below the lowest. */
+    @Nullable
+    BlockInfo atOrBelow(long height) throws IOException {
+        for (SealedState.Heights range : sealed.get().cached().reversed()) {
+            if (range.first() <= height) {
+                return lookUp(Math.min(height, range.last()));
+            }
+        }
+        return null;
+    }
+
+    private void install(List<BlockInfo> blocks, List<Staging.Download> downloads) throws IOException {
+        synchronized (sealed) {
+            SealedState next = sealed.get().plus(blocks);
+            sealed.store(next);
+            try {
+                for (int i = 0; i < blocks.size(); i++) {
+                    files.install(blocks.get(i), downloads.get(i).path());
+                }
+            } finally {
+                sealed.set(next);
+            }
+        }
+    }
+
+    private List<BlockInfo> nextMissing(long roomBytes) throws IOException {
+        SealedState state = sealed.get();
+        List<BlockInfo> blocks = new ArrayList<>();
+        long bytes = 0;
+        for (long height = state.highestUncached(state.catalog().topHeight());
+                height >= state.catalog().firstHeight()
+                        && !state.caches(height)
+                        && blocks.size() < REFILL_BLOCKS
+                        && bytes < Math.min(REFILL_BYTES, roomBytes);
+                height--) {
+            BlockInfo block = lookUp(height);
+            bytes += DiskBudget.onDisk(block.sizeBytes());
+            if (bytes <= roomBytes) {
+                blocks.add(block);
+            }
+        }
+        return blocks;
+    }
+
+    private BlockInfo lookUp(long height) throws IOException {
+        try {
+            return SlowReads.allow(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> finalBlock.apply(height));
+        } catch (HistoryUnavailableException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+}

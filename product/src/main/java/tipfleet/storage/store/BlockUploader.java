@@ -1,0 +1,102 @@
+package tipfleet.storage.store;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.history.Duties;
+import tipfleet.storage.history.HistoryCounters;
+import tipfleet.storage.history.HistoryTiming;
+import tipfleet.storage.history.Parallel;
+import tipfleet.storage.history.TaskStep;
+import tipfleet.storage.history.WindowBlocks;
+import tipfleet.storage.run.SegmentCutter;
+
+/**
+ * Sees to it that every served block reaches the archive. The feed uploads each as a rule, so two replicas merely look, a
+ * few seconds later. A segment is not sealed until all its final blocks have been seen there once more.
+ */
+final class BlockUploader implements WindowBlocks {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int LAST_TURN = 1;
+    private static final int CHECKS_AT_ONCE = 4;
+
+    private final StoreFolder folder;
+    private final BlockFiles files;
+    private final ArchivedBlocks archive;
+    private final RetiredBlocks retired;
+    private final HistoryTiming timing;
+    private final HistoryCounters counters;
+    private final Map<BlockInfo, Long> firstSeenNanos = new HashMap<>();
+    private final Set<BlockInfo> confirmed = new HashSet<>();
+
+    BlockUploader(
+            StoreFolder folder,
+            BlockFiles files,
+            ArchivedBlocks archive,
+            RetiredBlocks retired,
+            HistoryTiming timing,
+            HistoryCounters counters) {
+        this.folder = folder;
+        this.files = files;
+        this.archive = archive;
+        this.retired = retired;
+        this.timing = timing;
+        this.counters = counters;
+    }
+
+    /** Takes the served blocks of the window whose files are here. One thread calls it. */
+    TaskStep step(List<BlockInfo> served, Duties duties) throws IOException {
+        long now = timing.clock().getAsLong();
+        Set<BlockInfo> present = new HashSet<>(served);
+        firstSeenNanos.keySet().retainAll(present);
+        confirmed.retainAll(present);
+        List<BlockInfo> due = new ArrayList<>();
+        for (BlockInfo block : served) {
+            long waited = now - firstSeenNanos.computeIfAbsent(block, _ -> now);
+            int turn = duties.areKnown() ? duties.turn(block.height()) : Integer.MAX_VALUE;
+            if (turn <= LAST_TURN
+                    && waited >= (turn + 1) * timing.patience().toNanos() / 2
+                    && !confirmed.contains(block)
+                    && due.size() < 4 * CHECKS_AT_ONCE) {
+                due.add(block);
+            }
+        }
+        confirmed.addAll(Parallel.map(due, CHECKS_AT_ONCE, block -> {
+            archive(block);
+            return block;
+        }));
+        return retired.archiveOne() || !due.isEmpty() ? TaskStep.WORKED : TaskStep.IDLE;
+    }
+
+    @Override
+    public void archive(BlockInfo block) throws IOException {
+        if (!archive.has(block, TIMEOUT)) {
+            try {
+                archive.replace(block, folder.block(block.hash()), TIMEOUT);
+                counters.uploadedBytes.add(block.sizeBytes());
+            } catch (DamagedFileException | NoSuchFileException e) {
+                files.noteFailure(block, e);
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public <T> T read(BlockInfo block, SegmentCutter.Reading<T> reading) throws IOException {
+        try {
+            return reading.from(files.localReader(block));
+        } catch (DamagedFileException | NoSuchFileException e) {
+            files.noteFailure(block, e);
+            throw e;
+        }
+    }
+}

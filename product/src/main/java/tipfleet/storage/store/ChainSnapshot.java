@@ -1,0 +1,225 @@
+package tipfleet.storage.store;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.EncodedTransaction;
+import tipfleet.storage.blockfile.Key;
+import tipfleet.storage.run.References;
+import tipfleet.storage.run.Search;
+
+/**
+ * One chain of the window's blocks over sealed history. A read tries the blocks from the newest down, and then the runs.
+ *
+ * <p>Sealed history is the same under every snapshot, and every search of it names a top height, so none of it is
+ * pinned. When blocks that were final at the pin are sealed, reads skip them, and their files may be evicted.
+ */
+final class ChainSnapshot implements Snapshot {
+    private final References pins = new References();
+    private final BlockHeader header;
+    private final IndexedBlock[] newestFirst;
+    private final long finalHeight;
+    private final SealedHistory sealed;
+    private final BlockFiles files;
+
+    private ChainSnapshot(
+            BlockHeader header, List<IndexedBlock> chain, long finalHeight, SealedHistory sealed, BlockFiles files) {
+        this.header = header;
+        this.newestFirst = chain.toArray(IndexedBlock[]::new);
+        this.finalHeight = finalHeight;
+        this.sealed = sealed;
+        this.files = files;
+    }
+
+    /** Null if the block is not held. */
+    static @Nullable ChainSnapshot pin(Hash hash, WindowKeeper keeper, SealedHistory sealed, BlockFiles files) {
+        while (true) {
+            Window window = keeper.window();
+            List<IndexedBlock> chain = window.chain(hash, files::isDamaged);
+            if (chain == null) {
+                return null;
+            }
+            List<IndexedBlock> retained =
+                    chain.stream().takeWhile(IndexedBlock::tryRetain).toList();
+            if (retained.size() == chain.size()) {
+                BlockInfo top = window.lastFinal();
+                BlockInfo block = chain.isEmpty()
+                        ? Objects.requireNonNull(top)
+                        : chain.getFirst().info();
+                return new ChainSnapshot(block.header(), chain, top == null ? -1 : top.height(), sealed, files);
+            }
+            retained.forEach(IndexedBlock::close);
+        }
+    }
+
+    @Override
+    public BlockHeader header() {
+        return header;
+    }
+
+    @Override
+    public @Nullable BlockHeader block(long height) {
+        BlockInfo block = info(height);
+        return block == null ? null : block.header();
+    }
+
+    @Override
+    public @Nullable BlockHeader block(Hash hash) {
+        long sealedTop = sealedTop();
+        for (int i = 0, depth = depth(sealedTop); i < depth; i++) {
+            if (newestFirst[i].info().hash().equals(hash)) {
+                return newestFirst[i].info().header();
+            }
+        }
+        Settled entry = sealedTop < 0 ? null : sealed.entry(hash, sealedTop);
+        return entry == null || entry.abandoned() ? null : entry.block().header();
+    }
+
+    @Override
+    public Bytes ethereum(BlockHeader block) {
+        BlockFile file = onChain(block);
+        try {
+            return file.ethereum();
+        } catch (IOException e) {
+            throw files.failed(file.info(), e);
+        }
+    }
+
+    @Override
+    public void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        BlockFile file = onChain(block);
+        try {
+            file.transactions(firstIndex, limit, StoredTransaction::new, wantsMore);
+        } catch (IOException e) {
+            throw files.failed(file.info(), e);
+        }
+    }
+
+    @Override
+    public @Nullable StoredTransaction transaction(Hash hash) {
+        Key key = Key.of(hash);
+        long sealedTop = sealedTop();
+        for (int i = 0, depth = depth(sealedTop); i < depth; i++) {
+            try {
+                EncodedTransaction found = newestFirst[i].index().transaction(key);
+                if (found != null) {
+                    return new StoredTransaction(newestFirst[i].info().header(), found.index(), found.decode());
+                }
+            } catch (IOException e) {
+                throw files.failed(newestFirst[i].info(), e);
+            }
+        }
+        return sealedTop < 0 ? null : sealed.transaction(hash, sealedTop);
+    }
+
+    @Override
+    public Account account(Address address, long height) {
+        Key key = Key.of(address);
+        long sealedTop = sealedTop();
+        for (int i = firstAtOrBelow(height), depth = depth(sealedTop); i < depth; i++) {
+            try {
+                Account account = newestFirst[i].index().account(key, address);
+                if (account != null) {
+                    return account;
+                }
+            } catch (IOException e) {
+                throw files.failed(newestFirst[i].info(), e);
+            }
+        }
+        return sealedTop < 0 ? Account.unknown(address) : sealed.account(address, Math.min(height, sealedTop));
+    }
+
+    @Override
+    public void history(
+            Address address, long beforeHeight, int beforeIndex, int limit, Predicate<StoredTransaction> wantsMore) {
+        history(address, beforeHeight, beforeIndex, -1, limit, wantsMore);
+    }
+
+    @Override
+    public void history(
+            Address address,
+            long beforeHeight,
+            int beforeIndex,
+            long afterHeight,
+            int limit,
+            Predicate<StoredTransaction> wantsMore) {
+        HistoryPage page = new HistoryPage(limit);
+        Key key = Key.of(address);
+        long sealedTop = sealedTop();
+        int depth = Math.min(depth(sealedTop), firstAtOrBelow(afterHeight));
+        for (int i = firstAtOrBelow(beforeHeight); i < depth && page.room() > 0; i++) {
+            IndexedBlock block = newestFirst[i];
+            int before = block.info().height() == beforeHeight ? beforeIndex : Search.WHOLE_BLOCK;
+            try {
+                page.addFrom(block.info(), block.file(), block.index(), key, before);
+            } catch (IOException e) {
+                throw files.failed(block.info(), e);
+            }
+        }
+        long top = Math.min(beforeHeight, sealedTop);
+        if (top >= 0 && top > afterHeight) {
+            sealed.fill(page, address, top, top == beforeHeight ? beforeIndex : Search.WHOLE_BLOCK, afterHeight + 1);
+        }
+        page.read(files, wantsMore);
+    }
+
+    @Override
+    public boolean tryRetain() {
+        return pins.tryRetain();
+    }
+
+    @Override
+    public void close() {
+        if (pins.release()) {
+            Stream.of(newestFirst).forEach(IndexedBlock::close);
+        }
+    }
+
+    /** The highest height that a read takes from the runs, or -1. Each read asks once. */
+    private long sealedTop() {
+        if (!pins.isHeld()) {
+            throw new IllegalStateException("the snapshot of " + header + " is read without a pin");
+        }
+        return Math.min(finalHeight, sealed.catalog().topHeight());
+    }
+
+    /** How many of the blocks lie above that height. */
+    private int depth(long sealedTop) {
+        return firstAtOrBelow(sealedTop);
+    }
+
+    private int firstAtOrBelow(long height) {
+        return height < 0 ? newestFirst.length : Math.clamp(header.height() - height, 0, newestFirst.length);
+    }
+
+    private @Nullable BlockInfo info(long height) {
+        long sealedTop = sealedTop();
+        if (height < 0 || height > header.height()) {
+            return null;
+        }
+        int place = firstAtOrBelow(height);
+        if (place < newestFirst.length) {
+            return newestFirst[place].info();
+        }
+        return height <= sealedTop && height >= sealed.catalog().firstHeight() ? sealed.block(height) : null;
+    }
+
+    private BlockFile onChain(BlockHeader block) {
+        BlockInfo info = info(block.height());
+        if (info == null || !info.hash().equals(block.hash())) {
+            throw new IllegalArgumentException("block " + block + " is not on the chain of " + header);
+        }
+        return files.reader(info);
+    }
+}

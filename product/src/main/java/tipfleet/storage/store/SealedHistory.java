@@ -1,0 +1,158 @@
+package tipfleet.storage.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.BlockIndex;
+import tipfleet.storage.blockfile.Fields;
+import tipfleet.storage.blockfile.Key;
+import tipfleet.storage.history.SharedHistory;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.RunKey;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.Search;
+import tipfleet.storage.run.SettledRecord;
+
+/**
+ * Turns the entries of runs into the ledger's values. Every read names the highest sealed height that counts for it, and
+ * throws as {@link SharedHistory#search} does. Any thread may use it.
+ */
+final class SealedHistory {
+    /** Each item of a page needs its block's header. A power of two. */
+    private static final int CACHED_RECORDS = 4096;
+
+    private static final int CACHED_INDEXES = 8;
+
+    private final SharedHistory history;
+    private final SealedFile sealed;
+    private final BlockFiles files;
+    private final AtomicReferenceArray<@Nullable BlockInfo> byHeight = new AtomicReferenceArray<>(CACHED_RECORDS);
+
+    /** For paging through the busiest accounts, whose runs leave most of each block to the block's own index. */
+    private final AtomicReferenceArray<@Nullable Loaded> indexes = new AtomicReferenceArray<>(CACHED_INDEXES);
+
+    private record Loaded(BlockInfo block, BlockIndex index) {}
+
+    SealedHistory(SharedHistory history, SealedFile sealed, BlockFiles files) {
+        this.history = history;
+        this.sealed = sealed;
+        this.files = files;
+    }
+
+    Catalog catalog() {
+        return sealed.get().catalog();
+    }
+
+    /** The final block at a height that is sealed. */
+    BlockInfo block(long height) {
+        int slot = (int) (height & (CACHED_RECORDS - 1));
+        BlockInfo block = byHeight.get(slot);
+        if (block == null || block.height() != height) {
+            Settled entry = record(first(RunKind.BLOCKS, RunKey.ofHeight(shards(), height), height, height));
+            if (entry == null) {
+                throw new IllegalStateException("the runs have no block at the sealed height " + height);
+            }
+            block = entry.block();
+            byHeight.set(slot, block);
+        }
+        return block;
+    }
+
+    /** A final or abandoned block's entry. */
+    @Nullable
+    Settled entry(Hash hash, long top) {
+        return record(first(RunKind.BLOCKS, RunKey.of(shards(), hash), top, 0));
+    }
+
+    @Nullable
+    StoredTransaction transaction(Hash hash, long top) {
+        RunEntry entry = first(RunKind.TRANSACTIONS, RunKey.of(shards(), hash), top, 0);
+        return entry == null
+                ? null
+                : TransactionPlace.of(block(entry.height()), entry).read(files);
+    }
+
+    /** Balance runs keep only each account's newest state. If that is too new, the runs of all states have the answer. */
+    Account account(Address address, long height) {
+        RunKey key = RunKey.of(shards(), address);
+        RunEntry state = first(RunKind.BALANCES, key, height, 0);
+        if (state != null && state.height() > height) {
+            state = first(RunKind.STATES, key, height, 0);
+        }
+        return state == null
+                ? Account.unknown(address)
+                : Fields.getState(ByteBuffer.wrap(state.value().array()), address);
+    }
+
+    /** Adds an account's transactions before that place, down to the height {@code bottom}, until the page is full. */
+    void fill(HistoryPage page, Address address, long beforeHeight, int beforeIndex, long bottom) {
+        RunKey key = RunKey.of(shards(), address);
+        long height = beforeHeight;
+        int index = beforeIndex;
+        for (boolean more = true; more && page.room() > 0; ) {
+            int limit = page.room();
+            List<RunEntry> entries = search(RunKind.HISTORY, key, height, index, bottom, limit);
+            more = entries.size() == limit;
+            for (RunEntry entry : entries) {
+                if (entry.height() > height || page.room() == 0) {
+                    continue;
+                }
+                index = entry.height() < height ? Search.WHOLE_BLOCK : index;
+                height = entry.height();
+                if (entry.index() == RunEntry.MORE) {
+                    fillFromBlock(page, address, block(height--), index);
+                    index = Search.WHOLE_BLOCK;
+                } else {
+                    page.add(TransactionPlace.of(block(height), entry));
+                    index = entry.index();
+                }
+            }
+        }
+    }
+
+    private void fillFromBlock(HistoryPage page, Address address, BlockInfo block, int beforeIndex) {
+        int slot = (int) (block.height() % CACHED_INDEXES);
+        try {
+            BlockFile file = files.reader(block);
+            Loaded loaded = indexes.get(slot);
+            if (loaded == null || !loaded.block().equals(block)) {
+                loaded = new Loaded(block, file.loadIndex());
+                indexes.set(slot, loaded);
+            }
+            page.addFrom(block, file, loaded.index(), Key.of(address), beforeIndex);
+        } catch (IOException e) {
+            indexes.set(slot, null);
+            throw files.failed(block, e);
+        }
+    }
+
+    private @Nullable RunEntry first(RunKind kind, RunKey key, long top, long bottom) {
+        List<RunEntry> found = search(kind, key, top, Search.WHOLE_BLOCK, bottom, 1);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    private List<RunEntry> search(RunKind kind, RunKey key, long top, int beforeIndex, long bottom, int limit) {
+        Catalog catalog = catalog();
+        return history.search(
+                new Search(kind, key, top, beforeIndex, Math.max(bottom, catalog.firstHeight()), limit),
+                catalog.shards());
+    }
+
+    private Shards shards() {
+        return catalog().shards();
+    }
+
+    private static @Nullable Settled record(@Nullable RunEntry entry) {
+        return entry == null ? null : SettledRecord.decode(entry.value().array());
+    }
+}

@@ -1,0 +1,80 @@
+package tipfleet.storage.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.runtime.os.DurableFiles;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.history.HistoryCounters;
+
+/** Room for block files that are on their way in. Any thread may use it. */
+final class Staging {
+    private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(1);
+
+    private final StoreFolder folder;
+    private final DiskBudget budget;
+    private final ArchivedBlocks archive;
+    private final HistoryCounters counters;
+    private final Map<BlockInfo, DiskBudget.Reservation> reserved = new HashMap<>();
+    private final AtomicLong downloads = new AtomicLong();
+
+    /** A verified file from the archive. Closing it deletes the file, if it is still there, and frees its room. */
+    record Download(Path path, DiskBudget.Reservation room) implements Closeable {
+        @Override
+        public void close() throws IOException {
+            try (room) {
+                Files.deleteIfExists(path);
+            }
+        }
+    }
+
+    Staging(StoreFolder folder, DiskBudget budget, ArchivedBlocks archive, HistoryCounters counters) {
+        this.folder = folder;
+        this.budget = budget;
+        this.archive = archive;
+        this.counters = counters;
+    }
+
+    synchronized Path reserve(BlockInfo block) throws IOException {
+        if (!reserved.containsKey(block)) {
+            reserved.put(block, budget.reserveBlock(block.sizeBytes()));
+        }
+        return folder.staged(block);
+    }
+
+    void release(BlockInfo block) throws IOException {
+        try {
+            Files.deleteIfExists(folder.staged(block));
+        } finally {
+            synchronized (this) {
+                Optional.ofNullable(reserved.remove(block)).ifPresent(DiskBudget.Reservation::close);
+            }
+        }
+    }
+
+    Download download(BlockInfo block) throws IOException {
+        Download download = new Download(
+                folder.staging().resolve("block-" + downloads.incrementAndGet()),
+                budget.reserveBlock(block.sizeBytes()));
+        try {
+            if (!archive.download(block, download.path(), DOWNLOAD_TIMEOUT)) {
+                throw new ArchiveAwayException("the archive lacks block " + block);
+            }
+            DurableFiles.sync(download.path());
+            counters.downloadedBytes.add(block.sizeBytes());
+            return download;
+        } catch (IOException | RuntimeException e) {
+            download.close();
+            throw e;
+        }
+    }
+}

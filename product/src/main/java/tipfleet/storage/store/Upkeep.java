@@ -1,0 +1,107 @@
+package tipfleet.storage.store;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.history.DiskFullException;
+import tipfleet.storage.history.SharedHistory;
+import tipfleet.storage.history.TaskStep;
+
+/**
+ * A store's background work, apart from settling. Each task should have a thread of its own, at low priority, since each
+ * may wait long for the archive or run for seconds. A task that throws can be run again.
+ */
+public final class Upkeep {
+    /** One kind of work, a bounded step at a time. */
+    public record Task(String name, Stepper stepper) {
+        public TaskStep step() throws IOException {
+            try {
+                return stepper.step();
+            } catch (IOException e) {
+                throw DiskFullException.classify(e);
+            }
+        }
+    }
+
+    /** Takes a task's next step. */
+    @FunctionalInterface
+    public interface Stepper {
+        TaskStep step() throws IOException;
+    }
+
+    private final SharedHistory history;
+    private final Archiver archiver;
+    private final BlockCache cache;
+    private final BlockUploader uploader;
+    private final DiskBudget budget;
+    private final WindowKeeper keeper;
+    private final BlockFiles files;
+    private volatile List<BlockInfo> served = List.of();
+
+    Upkeep(
+            SharedHistory history,
+            Archiver archiver,
+            BlockCache cache,
+            BlockUploader uploader,
+            DiskBudget budget,
+            WindowKeeper keeper,
+            BlockFiles files) {
+        this.history = history;
+        this.archiver = archiver;
+        this.cache = cache;
+        this.uploader = uploader;
+        this.budget = budget;
+        this.keeper = keeper;
+        this.files = files;
+    }
+
+    public List<Task> tasks() {
+        return List.of(
+                new Task("seal", archiver::step),
+                new Task("merge", history::merge),
+                new Task("refill", this::refill),
+                new Task("upload", this::upload),
+                new Task("collect", history::collect));
+    }
+
+    /** Names the unsettled blocks that have been served, which the archive should have too. */
+    public void served(List<BlockInfo> blocks) {
+        served = blocks;
+    }
+
+    /**
+     * Lets a store that is far behind skip to the archive's catalog, if that has no more entries than the coordinator has
+     * settled. Give 0 when it is not behind.
+     */
+    public void allowSkip(long settledCount) {
+        archiver.allowSkip(settledCount);
+    }
+
+    /** A replica that cannot download its balances serves all the same, through its peers. */
+    private TaskStep refill() throws IOException {
+        long sealedCount = keeper.window().catalog().settledCount();
+        try {
+            TaskStep step = history.refill();
+            if (!history.lacksEssentials()) {
+                archiver.warmed(sealedCount);
+            }
+            return step == TaskStep.IDLE ? cache.refill(history.roomForBlocks(budget.cachedBytes())) : step;
+        } catch (IOException e) {
+            archiver.warmed(sealedCount);
+            throw e;
+        }
+    }
+
+    private TaskStep upload() throws IOException {
+        Window window = keeper.window();
+        List<BlockInfo> here = Stream.concat(
+                        window.settled().stream().map(Settled::block),
+                        served.stream().filter(block -> window.unsettled().containsKey(block.hash())))
+                .filter(block -> !files.isDamaged(block.hash()))
+                .toList();
+        return uploader.step(here, history.duties());
+    }
+}

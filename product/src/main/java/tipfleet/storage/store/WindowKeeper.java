@@ -1,0 +1,148 @@
+package tipfleet.storage.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.run.Catalog;
+
+/**
+ * Keeps the {@link Window} in step with the files on disk. Changes take this object's lock, so adding, settling and
+ * discarding the same block cannot interleave; reads take none.
+ */
+final class WindowKeeper implements AutoCloseable {
+    /** The usual size of a block is the mean of so many of the newest. */
+    private static final int BLOCKS_AVERAGED = 16;
+
+    private final BlockFiles files;
+    private final DiskBudget budget;
+
+    /** Guards only the swap of {@link #window}, so that it is never held across I/O. */
+    private final Object swap = new Object();
+
+    private volatile Window window;
+    private volatile long bytes;
+
+    WindowKeeper(BlockFiles files, DiskBudget budget, Catalog catalog, List<Settled> settled) throws IOException {
+        this.files = files;
+        this.budget = budget;
+        Map<Hash, IndexedBlock> unsettled = new HashMap<>();
+        Set<Hash> logged = settled.stream().map(entry -> entry.block().hash()).collect(Collectors.toSet());
+        files.loadMarked(logged).forEach(block -> unsettled.put(block.info().hash(), block));
+        window = new Window(null, catalog, settled, Map.of(), unsettled);
+        settled.stream().filter(Settled::abandoned).forEach(entry -> files.expect(entry.block()));
+        measure(window);
+    }
+
+    Window window() {
+        return window;
+    }
+
+    /** The room that the window's files take. */
+    long bytes() {
+        return bytes;
+    }
+
+    void begin(Hash origin) {
+        change(now -> now.withOrigin(origin));
+    }
+
+    /** Durably stores a verified file. */
+    synchronized void add(BlockInfo block, Path verified) throws IOException {
+        Settled settled = window.entry(block.hash());
+        if (settled != null && !settled.block().equals(block)) {
+            throw new IllegalArgumentException("block " + block + " is settled with other content");
+        }
+        if (settled != null) {
+            files.install(block, verified);
+            return;
+        }
+        discardOther(block);
+        files.mark(block);
+        files.install(block, verified);
+        try (IndexedBlock indexed = files.index(block)) {
+            change(now -> now.withUnsettled(indexed));
+        }
+    }
+
+    /** Deletes an unsettled block, if that is still allowed once the lock is held. */
+    synchronized void discard(Hash hash, Predicate<BlockInfo> allowed) throws IOException {
+        IndexedBlock block = window.unsettled().get(hash);
+        if (block != null && allowed.test(block.info())) {
+            change(now -> now.withoutUnsettled(hash));
+            files.delete(hash);
+            files.unmark(block.info());
+        }
+    }
+
+    /** Forgets a second copy of a sealed block, whose file the cache has. */
+    synchronized void unmark(BlockInfo block) throws IOException {
+        change(now -> now.withoutUnsettled(block.hash()));
+        files.unmark(block);
+    }
+
+    /** Applies an entry that is in the log. If its file is not here, that is listed as damaged until it is added. */
+    synchronized void settle(Settled entry) throws IOException {
+        discardOther(entry.block());
+        files.expect(entry.block());
+        change(now -> now.withSettled(entry));
+    }
+
+    /** Loads the index of a settled block. */
+    void index(BlockInfo block) throws IOException {
+        try (IndexedBlock indexed = files.index(block)) {
+            change(now -> block.height() > now.catalog().topHeight() ? now.withIndexed(indexed) : now);
+        }
+    }
+
+    synchronized void adopt(Catalog catalog) {
+        change(now -> now.withCatalog(catalog));
+    }
+
+    @Override
+    public void close() {
+        change(now -> new Window(now.origin(), now.catalog(), now.settled(), Map.of(), Map.of()));
+    }
+
+    private void discardOther(BlockInfo block) throws IOException {
+        discard(block.hash(), stored -> !stored.equals(block));
+    }
+
+    /** The caller must have a reference to any block that the change brings in. */
+    private void change(UnaryOperator<Window> change) {
+        Set<IndexedBlock> gone;
+        synchronized (swap) {
+            Window next = change.apply(window);
+            gone = window.indexedBlocks();
+            for (IndexedBlock block : next.indexedBlocks()) {
+                if (!gone.remove(block) && !block.tryRetain()) {
+                    throw new IllegalStateException("the index of block " + block.info() + " has been freed");
+                }
+            }
+            window = next;
+            measure(next);
+        }
+        gone.forEach(IndexedBlock::close);
+    }
+
+    private void measure(Window now) {
+        List<BlockInfo> blocks = now.blocks();
+        bytes = blocks.stream()
+                .mapToLong(block -> DiskBudget.onDisk(block.sizeBytes()))
+                .sum();
+        budget.expectBlocksOf((long) blocks.reversed().stream()
+                .limit(BLOCKS_AVERAGED)
+                .mapToLong(block -> DiskBudget.onDisk(block.sizeBytes()))
+                .average()
+                .orElse((double) budget.blockBytes()));
+    }
+}

@@ -1,0 +1,247 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
+import tipfleet.testing.Mutant;
+import tipfleet.testing.Mutant.Edit;
+
+/** Fleets of stores against {@link ListLedger}, which keeps everything. */
+class SharedHistoryTest {
+    private static final long ROOMY = 1L << 32;
+
+    /** After a store's fixed overhead and scratch room, this leaves a fraction of the history. */
+    private static final long TIGHT = 6_200_000;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void whileHistoryFitsEveryReplicaAnswersFromItsOwnDisk() throws IOException {
+        for (int size : List.of(2, 9)) {
+            try (StoreFleet fleet = new StoreFleet(folder.resolve("of-" + size), size, size, ROOMY)) {
+                fleet.grow(30);
+                fleet.rest();
+                fleet.wipe("replica-1");
+                fleet.rest();
+
+                assertThat(fleet.stores.get("replica-0").usage().sealedHeight()).isGreaterThan(28);
+                assertThat(fleet.uncovered("replica-0")).isZero();
+                assertThat(fleet.uncovered("replica-1")).isZero();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 9})
+    void historyOutgrowsTheDisksAndEveryAnswerStaysRight(int size) throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, size, size, TIGHT)) {
+            for (int stretch = 0; stretch < 4; stretch++) {
+                fleet.grow(28);
+                assertThat(fleet.refusals("replica-" + stretch % size)).isZero();
+            }
+
+            assertThat(fleet.uncovered("replica-0")).isPositive();
+            assertThat(bytesIn(fleet.data("replica-0")))
+                    .isLessThanOrEqualTo(fleet.stores.get("replica-0").usage().usedBytes() - 4_000_000);
+        }
+    }
+
+    @Test
+    void ownersAnswerForEachOtherWithoutTheArchive() throws IOException {
+        RunPolicy aPartForEachSlot = new RunPolicy(8, 0, 8, 2048, 1000, 3);
+        try (StoreFleet fleet = new StoreFleet(folder, 1, 9, 12_000_000, aPartForEachSlot)) {
+            fleet.grow(10);
+            for (int i = 0; i < 3; i++) {
+                fleet.round();
+            }
+            assertThat(fleet.uncovered("replica-0")).isPositive();
+            fleet.silent.add("replica-8");
+            fleet.bucket.setAway(true);
+
+            try (Snapshot snapshot =
+                    fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash())) {
+                for (StoredTransaction each : new ListLedger(fleet.chain).newestFirst()) {
+                    Stores.waiting(() -> assertThat(snapshot.transaction(
+                                            each.transaction().hash()))
+                                    .isNotNull())
+                            .run();
+                }
+            }
+            assertThat(fleet.peerCalls()).isPositive();
+        }
+    }
+
+    @Test
+    void aFleetThatLostEveryDiskComesBackFromTheArchive() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 2, 3, TIGHT)) {
+            fleet.grow(40);
+            for (String id : List.copyOf(fleet.stores.keySet())) {
+                fleet.wipe(id);
+            }
+            fleet.grow(12);
+            fleet.rest();
+
+            assertThat(fleet.refusals("replica-2")).isZero();
+            BlockExport export = BlockExport.from(null, fleet.archive);
+            assertThat(export.chain(fleet.chain.get(45).hash())).hasSize(46);
+            assertThat(export.block(fleet.abandoned.getFirst().hash())).isEqualTo(fleet.abandoned.getFirst());
+        }
+    }
+
+    @Test
+    void withTheArchiveAwayTheDisksFillAndThenTheFleetCatchesUpByItself() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 3, 2, TIGHT)) {
+            fleet.grow(20);
+            fleet.bucket.setAway(true);
+            fleet.grow(8);
+            assertThat(fleet.holdsTip("replica-0")).isTrue();
+            fleet.grow(80);
+            assertThat(fleet.holdsTip("replica-0")).isFalse();
+
+            fleet.bucket.setAway(false);
+            fleet.rest();
+
+            assertThat(fleet.refusals("replica-0")).isZero();
+        }
+    }
+
+    @Test
+    void whenBothOwnersOfAPartAreStuckAnotherReplicaSealsIt() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 4, 8, ROOMY)) {
+            fleet.stuck.addAll(List.of("replica-1", "replica-2", "replica-3", "replica-4", "replica-5"));
+            fleet.grow(8);
+            fleet.rest();
+            fleet.rest();
+
+            assertThat(fleet.stores.get("replica-0").usage().sealedHeight()).isEqualTo(10);
+            assertThat(fleet.refusals("replica-0")).isZero();
+        }
+    }
+
+    @Test
+    void replacedRunsLeaveTheArchiveAndNoOthers() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 5, 2, TIGHT)) {
+            fleet.grow(50);
+            fleet.rest();
+
+            assertThat(fleet.bucket.keys().stream()
+                            .filter(key -> key.startsWith("runs/"))
+                            .map(key -> SortedRun.parse(key.split("/", -1)[2]))
+                            .distinct())
+                    .containsExactlyInAnyOrderElementsOf(new ArchivedCatalogs(fleet.archive)
+                            .read().runs().stream().map(SizedRun::run).toList());
+            assertThat(fleet.stores.get("replica-0").counters().collectedObjects.sum())
+                    .isPositive();
+            assertThat(fleet.refusals("replica-1")).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void noFaultGivesAWrongAnswer(long seed) {
+        new Faults().accept(folder, seed);
+    }
+
+    @Test
+    void anOwnerThatIsBehindAndAnswersAsIfItHadEverythingIsCaught() {
+        assertCaught(
+                new Edit(
+                        "storage.history.SharedHistory",
+                        "return new Findings(found, shards",
+                        "return new Findings(found, (shards == null ? 0 : local.search(search, shards, found)) >= -1 ? -1 : shards"));
+    }
+
+    @Test
+    void deletingBlocksBeforeTheArchiveHasThemIsCaught() {
+        assertCaught(new Edit("storage.store.BlockUploader", "if (!archive.has(block, TIMEOUT))", "if (false)"));
+    }
+
+    @Test
+    void sealingRunsThatTheArchiveLacksIsCaught() {
+        assertCaught(new Edit("storage.history.SealingJob", "if (missing.isEmpty())", "if (true)"));
+    }
+
+    @Test
+    void aTimeOutThatIsReadAsNotFoundIsCaught() {
+        assertCaught(new Edit("storage.history.RemoteSearch", "failure = e;", "return best.entries();"));
+    }
+
+    private void assertCaught(Edit bug) {
+        BiConsumer<Path, Long> story = new Mutant(List.of(bug)).instantiate(Faults.class);
+
+        assertThatThrownBy(() -> LongStream.rangeClosed(1, 3).forEach(seed -> story.accept(folder, seed)))
+                .isInstanceOfAny(AssertionError.class, IllegalStateException.class);
+    }
+
+    private static long bytesIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(Files::isRegularFile)
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
+    }
+
+    /** Replicas restart, are wiped, come, go and get stuck, and the archive goes away. At the end all must be answered. */
+    private static final class Faults implements BiConsumer<Path, Long> {
+        @Override
+        public void accept(Path folder, Long seed) {
+            Random random = new Random(seed);
+            try (StoreFleet fleet = new StoreFleet(folder.resolve("seed-" + seed), seed, 8, TIGHT)) {
+                for (int episode = 0; episode < 12; episode++) {
+                    strike(fleet, random, "new-" + episode);
+                    fleet.grow(4);
+                    String asked = pick(fleet, random);
+                    if (fleet.holdsTip(asked)) {
+                        int _ = fleet.refusals(asked);
+                    }
+                    fleet.stuck.clear();
+                    fleet.silent.clear();
+                    fleet.bucket.setAway(false);
+                }
+                fleet.rest();
+                fleet.silent.addAll(fleet.stores.keySet());
+                assertThat(fleet.refusals(pick(fleet, random))).isZero();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private static void strike(StoreFleet fleet, Random random, String newId) throws IOException {
+            String victim = pick(fleet, random);
+            switch (random.nextInt(7)) {
+                case 0 -> fleet.wipe(victim);
+                case 1 -> fleet.start(newId);
+                case 2 -> fleet.stop(victim);
+                case 3 -> fleet.stuck.add(victim);
+                case 4 -> fleet.silent.add(victim);
+                case 5 -> fleet.bucket.setAway(true);
+                default -> {
+                    fleet.stop(victim);
+                    fleet.start(victim);
+                }
+            }
+        }
+
+        private static String pick(StoreFleet fleet, Random random) {
+            return List.copyOf(fleet.stores.keySet()).get(random.nextInt(fleet.stores.size()));
+        }
+    }
+}

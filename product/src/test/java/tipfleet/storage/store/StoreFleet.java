@@ -1,0 +1,250 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.shard.Owners;
+import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.history.DiskFullException;
+import tipfleet.storage.history.Duties;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.history.HistoryTiming;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.NotCoveredException;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.Search;
+
+/**
+ * Stores that share one archive and one ledger, with the test in the place of their threads, their clock and the network.
+ * Segments are a few blocks, so a short ledger goes through every level of merging.
+ */
+final class StoreFleet implements AutoCloseable {
+    private static final int FORK_WINDOW = 2;
+
+    final FakeObjectStore bucket = new FakeObjectStore();
+    final Archive archive = Archives.over(bucket);
+    final List<Block> chain = new ArrayList<>();
+    final List<Block> abandoned = new ArrayList<>();
+    final Map<String, BlockStore> stores = new TreeMap<>();
+
+    /** These keep their place in the roster, but do no background work, or answer no peer. */
+    final Set<String> stuck = new HashSet<>();
+
+    final Set<String> silent = ConcurrentHashMap.newKeySet();
+
+    private final Path folder;
+    private final long budgetBytes;
+    private final RunPolicy policy;
+    private final Random random;
+    private final RandomBlocks names;
+    private final List<Settled> log = new ArrayList<>();
+    private final AtomicLong nanos = new AtomicLong();
+    private final Map<String, BlockStore> reachable = new ConcurrentHashMap<>();
+    private int finalCount;
+
+    StoreFleet(Path folder, long seed, int size, long budgetBytes) throws IOException {
+        this(folder, seed, size, budgetBytes, Stores.TINY.policy());
+    }
+
+    StoreFleet(Path folder, long seed, int size, long budgetBytes, RunPolicy policy) throws IOException {
+        this.folder = folder;
+        this.policy = policy;
+        this.budgetBytes = budgetBytes;
+        random = new Random(seed);
+        names = new RandomBlocks(seed, 30, 600).withTransfers();
+        for (int i = 0; i < size; i++) {
+            start("replica-" + i);
+        }
+    }
+
+    /** Opens a store on whatever its folder holds. */
+    void start(String id) throws IOException {
+        HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofMinutes(1), false);
+        StoreSettings settings = new StoreSettings(budgetBytes, 0, 8, 0, policy, timing);
+        BlockStore store = BlockStore.open(data(id), settings, archive, this::ask, () -> {});
+        store.begin(Stores.ORIGIN);
+        Stores.recover(store);
+        stores.put(id, store);
+        reachable.put(id, store);
+        assign();
+    }
+
+    void stop(String id) {
+        reachable.remove(id);
+        stores.remove(id).close();
+        assign();
+    }
+
+    void wipe(String id) throws IOException {
+        stop(id);
+        Folders.delete(data(id));
+        start(id);
+    }
+
+    Path data(String id) {
+        return folder.resolve(id);
+    }
+
+    /** Publishes blocks, some with a rival that is served and abandoned, with a round of work after each. */
+    void grow(int blocks) throws IOException {
+        for (int i = 0; i < blocks; i++) {
+            int size = random.nextInt(4) == 0 ? 40 + random.nextInt(40) : random.nextInt(12);
+            chain.add(chain.isEmpty() ? names.block(5, Stores.ORIGIN, size) : names.child(chain.getLast(), size));
+            if (chain.size() > FORK_WINDOW) {
+                Block next = chain.get(finalCount++);
+                log.add(new Settled(log.size(), EncodedBlock.of(next).info(), false));
+                if (random.nextInt(6) == 0) {
+                    abandoned.add(names.block(next.height(), next.parent(), 3));
+                    log.add(new Settled(
+                            log.size(), EncodedBlock.of(abandoned.getLast()).info(), true));
+                }
+            }
+            round();
+        }
+    }
+
+    /** Lets the fleet work until all turns, graces and polls have passed. */
+    void rest() throws IOException {
+        for (int i = 0; i < 40; i++) {
+            round();
+        }
+    }
+
+    /** Five seconds pass, in which each store imports and takes a few steps of each task. Failed steps are retried later. */
+    void round() throws IOException {
+        for (int turn = 0; turn < 3; turn++) {
+            nanos.addAndGet(Duration.ofSeconds(5).toNanos() / 3);
+            for (Map.Entry<String, BlockStore> each : stores.entrySet()) {
+                importInto(each.getValue());
+                if (!stuck.contains(each.getKey())) {
+                    Stores.work(each.getValue());
+                }
+                assertThat(each.getValue().usage().usedBytes()).isLessThanOrEqualTo(budgetBytes);
+            }
+        }
+    }
+
+    /** Asks a store everything. A wrong answer fails the test; a refusal is counted. */
+    int refusals(String id) {
+        return Stores.count(checks(id, true), HistoryUnavailableException.class);
+    }
+
+    /** How many of all questions the store cannot answer from its own disk. */
+    int uncovered(String id) {
+        return Stores.count(checks(id, false), NotCoveredException.class);
+    }
+
+    boolean holdsTip(String id) {
+        return Stores.holds(stores.get(id), chain.getLast().hash());
+    }
+
+    long peerCalls() {
+        return stores.values().stream()
+                .mapToLong(store -> store.counters().peerCalls.sum())
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        stores.values().forEach(BlockStore::close);
+    }
+
+    private List<Runnable> checks(String id, boolean mayWait) {
+        Snapshot snapshot = stores.get(id).pin(chain.getLast().hash());
+        assertThat(snapshot).as(id + " holds the tip").isNotNull();
+        List<Block> known = Stream.concat(chain.stream(), abandoned.stream()).toList();
+        List<Runnable> checks = new ListLedger(chain).checks(snapshot, names, known, random);
+        return Stream.concat(
+                        checks.stream().map(check -> mayWait ? Stores.waiting(check) : check),
+                        Stream.<Runnable>of(snapshot::close))
+                .toList();
+    }
+
+    /** What the importer does. A full store takes no more, and one that is far behind waits to skip ahead. */
+    private void importInto(BlockStore store) throws IOException {
+        long sealed = stores.values().stream()
+                .mapToLong(other -> other.inventory().sealedCount())
+                .max()
+                .orElse(0);
+        boolean farBehind = store.settledCount() < Math.max(sealed, sealedInArchive());
+        store.upkeep().allowSkip(farBehind ? log.size() : 0);
+        try {
+            store.evict();
+            for (BlockInfo damaged : store.inventory().damaged()) {
+                Stores.add(store, block(damaged.hash()));
+            }
+            while (!farBehind && store.settledCount() < log.size()) {
+                Settled entry = log.get((int) store.settledCount());
+                add(store, block(entry.block().hash()));
+                store.settle(entry);
+            }
+            for (Block block : farBehind ? List.<Block>of() : chain.subList(finalCount, chain.size())) {
+                add(store, block);
+            }
+            for (BlockInfo stale : store.inventory().unsettled()) {
+                if (stale.height() <= store.usage().sealedHeight()) {
+                    store.discard(stale.hash());
+                }
+            }
+        } catch (DiskFullException | ArchiveAwayException e) {
+            // It is tried again in the next round.
+        }
+    }
+
+    private long sealedInArchive() {
+        return bucket.keys().stream()
+                .filter(key -> key.startsWith("catalogs/"))
+                .mapToLong(key -> ~HexFormat.fromHexDigitsToLong(key, 11, 27))
+                .max()
+                .orElse(0);
+    }
+
+    private static void add(BlockStore store, Block block) throws IOException {
+        if (!store.isUnsettled(block.hash())) {
+            Stores.add(store, block);
+        }
+    }
+
+    private Block block(Hash hash) {
+        return Stream.concat(chain.stream(), abandoned.stream())
+                .filter(block -> block.hash().equals(hash))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void assign() {
+        Owners owners = Owners.of(stores.keySet());
+        stores.forEach((id, store) -> store.assign(new Duties(id, owners, owners.replicas())));
+    }
+
+    private Findings ask(String replica, Search search, Duration timeout) throws IOException {
+        BlockStore peer = reachable.get(replica);
+        if (peer == null || silent.contains(replica)) {
+            throw new IOException(replica + " gave no answer in " + timeout);
+        }
+        return peer.search(search);
+    }
+}
