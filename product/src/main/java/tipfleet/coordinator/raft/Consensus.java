@@ -73,10 +73,10 @@ final class Consensus implements Transport, StateMachine {
         this.thread = member.host().logThread();
         this.probes = new Probes(member, generation);
         this.votes = new VoteCounter(member.numbers());
-        this.voteBackoff = new VoteBackoff(group.self());
+        this.voteBackoff = new VoteBackoff(group.self(), member.roundTrips());
         this.awaited = log.end();
         this.models = new MicroRaftModels(group);
-        this.time = new RaftTime(thread, random, log::syncNanos);
+        this.time = new RaftTime(thread, random, log::syncNanos, member.roundTrips()::quorumNanos);
         this.node = RaftNode.newBuilder()
                 .setGroupId(MicroRaftModels.GROUP_ID)
                 .setRestoredState(models.restored(log.term(), log.vote(), log.image()))

@@ -8,7 +8,8 @@ record MemberContext(
         StateFunctions states,
         StartNumberTable numbers,
         PeerSender sender,
-        PeerWatch peers) {
+        PeerWatch peers,
+        RoundTrips roundTrips) {
     /** The time on the log's thread. */
     long nanos() {
         return host.logThread().nanos();

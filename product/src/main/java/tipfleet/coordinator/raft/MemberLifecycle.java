@@ -297,6 +297,7 @@ final class MemberLifecycle {
                 log.syncNanos(),
                 log.slowestSyncNanos(),
                 member.listener().reach(),
+                member.roundTrips().slowPeers(),
                 diskTrouble,
                 running == null ? null : running.archiveTrouble());
     }

@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLeader it leads a quorum, or hears from a leader
  * @param syncNanos the quickest of its last few disk syncs
  * @param slowestSyncNanos the slowest of them
+ * @param slowPeers those whose answers take far longer than a quorum's
  * @param diskTrouble why it cannot write its log, and so has stepped aside
  * @param archiveTrouble why it, as leader, could not write its last record
  */
@@ -25,6 +27,7 @@ public record MemberStatus(
         long syncNanos,
         long slowestSyncNanos,
         Reach reach,
+        List<String> slowPeers,
         @Nullable String diskTrouble,
         @Nullable String archiveTrouble) {
     public enum Role {

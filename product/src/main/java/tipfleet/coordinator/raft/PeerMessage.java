@@ -11,6 +11,11 @@ public sealed interface PeerMessage {
     /** Sent a few times a second, so that each member can describe the others. */
     record Hello(MemberStatus status) implements PeerMessage {}
 
+    /** Answered at once, to measure the round trip. The time is on the sender's clock. */
+    record Ping(long sentAtNanos) implements PeerMessage {}
+
+    record Pong(long sentAtNanos) implements PeerMessage {}
+
     /**
      * Asks whether the receiver has seen no later term.
      *

@@ -3,6 +3,7 @@ package tipfleet.coordinator.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -38,11 +39,12 @@ final class PeerWatch {
     }
 
     /** The suitable follower with the quickest disk, among those that have entries of this term. */
-    Optional<String> heir(Generation generation, int term, Predicate<MemberStatus> suitable, long nowNanos) {
+    Optional<String> heir(Generation generation, int term, Predicate<MemberStatus> suitable, List<String> excluded, long nowNanos) {
         return recent(nowNanos).entrySet().stream()
                 .filter(peer -> peer.getValue().role() == Role.FOLLOWER
                         && generation.equals(peer.getValue().generation())
                         && peer.getValue().end().term() == term
+                        && !excluded.contains(peer.getKey())
                         && suitable.test(peer.getValue()))
                 .min(Comparator.comparingLong(peer -> peer.getValue().slowestSyncNanos()))
                 .map(Map.Entry::getKey);

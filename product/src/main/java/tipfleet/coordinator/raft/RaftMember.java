@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -15,6 +16,8 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.PeerMessage.Hello;
+import tipfleet.coordinator.raft.PeerMessage.Ping;
+import tipfleet.coordinator.raft.PeerMessage.Pong;
 import tipfleet.coordinator.raft.PeerMessage.Probe;
 import tipfleet.coordinator.raft.PeerMessage.ProbeReply;
 import tipfleet.protocol.StartNumbers;
@@ -53,6 +56,7 @@ public final class RaftMember {
     private final Host host;
     private final StartNumberTable numbers;
     private final PeerSender sender;
+    private final RoundTrips roundTrips;
     private final MemberLifecycle lifecycle;
     private final PeerWatch peers = new PeerWatch();
     private final TransferPolicy transferPolicy = new TransferPolicy();
@@ -75,12 +79,14 @@ public final class RaftMember {
         this.numbers = new StartNumberTable(group, host.calendar(), host.random());
         this.sender =
                 new PeerSender(group, host.network(), numbers, host.random().nextLong());
-        this.lifecycle = new MemberLifecycle(new MemberContext(group, host, listener, states, numbers, sender, peers));
+        this.roundTrips = new RoundTrips(group);
+        this.lifecycle = new MemberLifecycle(new MemberContext(group, host, listener, states, numbers, sender, peers, roundTrips));
     }
 
     public void start() {
         host.logThread().execute(this::tick);
         host.pulseThread().execute(this::pulse);
+        host.pulseThread().execute(this::ping);
     }
 
     /** Appends the commands, unless this member's leadership of the term has ended. */
@@ -149,6 +155,22 @@ public final class RaftMember {
         return members;
     }
 
+    /**
+     * The members that a majority, this member included, finds far slower to reach than each other. None of that
+     * majority heeds such a member as leader or candidate, so they elect one of their own. It need not cooperate, which
+     * over a full link it could not. One slow link between two members changes nothing.
+     */
+    public List<String> slowMembers() {
+        List<String> suspects = roundTrips.slowPeers();
+        if (suspects.isEmpty()) {
+            return suspects;
+        }
+        Collection<MemberStatus> others = peers.recent(host.pulseThread().nanos()).values();
+        return suspects.stream()
+                .filter(suspect -> 1 + others.stream().filter(other -> other.slowPeers().contains(suspect)).count() >= group.majority())
+                .toList();
+    }
+
     /** While this member recovers: what it is waiting for, in words for the operator. */
     public Optional<String> obstacle() {
         return lifecycle.obstacle();
@@ -169,6 +191,9 @@ public final class RaftMember {
             return;
         }
         sender.received(peer, envelope);
+        if (claimsToLead(envelope.message()) && slowMembers().contains(peer)) {
+            return;
+        }
         Consensus running = lifecycle.consensus();
         boolean ours = running != null && running.generation().equals(envelope.generation()) && !numbers.isOutranked();
         Optional<? extends PeerMessage> forLogThread = switch (envelope.message()) {
@@ -176,12 +201,28 @@ public final class RaftMember {
                 peers.heard(peer, hello.status(), host.pulseThread().nanos());
                 yield Optional.of(hello);
             }
+            case Ping(long sentAtNanos) -> {
+                sender.send(peer, new Pong(sentAtNanos));
+                yield Optional.empty();
+            }
+            case Pong(long sentAtNanos) -> {
+                roundTrips.answered(peer, sentAtNanos, host.pulseThread().nanos());
+                yield Optional.empty();
+            }
             case Probe probe when running != null && ours -> running.probes().probed(peer, probe, running.term());
             case ProbeReply reply
             when running != null && ours -> running.probes().answered(peer, reply);
             default -> Optional.of(envelope.message());
         };
         forLogThread.ifPresent(message -> enqueue(() -> lifecycle.receive(peer, envelope.carrying(message))));
+    }
+
+    private static boolean claimsToLead(PeerMessage message) {
+        return message instanceof Probe
+                || message instanceof PeerMessage.Append
+                || message instanceof PeerMessage.Install
+                || message instanceof PeerMessage.AskPreVote
+                || message instanceof PeerMessage.AskVote;
     }
 
     private Optional<Consensus> runningIn(long term) {
@@ -209,6 +250,12 @@ public final class RaftMember {
         host.pulseThread().schedule(this::pulse, PULSE_NANOS);
     }
 
+    private void ping() {
+        roundTrips.update(host.pulseThread().nanos());
+        sender.broadcast(new Ping(host.pulseThread().nanos()));
+        host.pulseThread().schedule(this::ping, RoundTrips.PING_NANOS);
+    }
+
     private void tick() {
         lifecycle.tick();
         handOverTo(transferPolicy.betterThan(
@@ -223,8 +270,7 @@ public final class RaftMember {
         }
         Optional<String> heir = peers.heir(
                 running.generation(),
-                running.term(),
-                suitable,
+                running.term(), suitable, roundTrips.slowPeers(),
                 host.pulseThread().nanos());
         heir.ifPresent(peer -> host.logThread().execute(() -> {
             if (running.handOver(peer)) {

@@ -20,10 +20,14 @@ import java.util.random.RandomGenerator;
  *
  * <p>The clock runs only while the thread does. Time lost in an fsync, a collection or waiting for a core hardly counts,
  * so a member never blames the others for a silence during which it was not listening.
+ *
+ * <p>Every time-out is longer by the measured round trip to a quorum. For the 250 ms of silence, that is done by slowing
+ * the clock: otherwise a new leader 300 ms from its followers would step down before their first answers arrived.
  */
 final class RaftTime implements RaftNodeExecutor {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
     private static final int SILENT_TICKS_BEFORE_ELECTION = 10;
+    private static final long SILENCE_NANOS = SILENT_TICKS_BEFORE_ELECTION * TICK_NANOS;
 
     /** Its millisecond timers resend: 100 ms for a pre-vote, 200 to 400 ms for an append. A tick would be too soon. */
     private static final int RESEND_SPEEDUP = 5;
@@ -34,6 +38,7 @@ final class RaftTime implements RaftNodeExecutor {
     private final Scheduler thread;
     private final RandomGenerator random;
     private final LongSupplier syncNanos;
+    private final LongSupplier roundTripNanos;
     /** Starts high, as MicroRaft dates the heartbeat that it has never had at 0. */
     private long runningNanos = SECONDS.toNanos(1);
 
@@ -42,7 +47,8 @@ final class RaftTime implements RaftNodeExecutor {
     private int electionsWithoutLeader;
     private boolean stopped;
 
-    RaftTime(Scheduler thread, RandomGenerator random, LongSupplier syncNanos) {
+    RaftTime(Scheduler thread, RandomGenerator random, LongSupplier syncNanos, LongSupplier roundTripNanos) {
+        this.roundTripNanos = roundTripNanos;
         this.syncNanos = syncNanos;
         this.thread = thread;
         this.random = random;
@@ -69,7 +75,7 @@ final class RaftTime implements RaftNodeExecutor {
 
     /** Makes the leader count as silent now. */
     void skipTimeout() {
-        runningNanos += SILENT_TICKS_BEFORE_ELECTION * TICK_NANOS;
+        runningNanos += SILENCE_NANOS;
     }
 
     /** No further task runs. */
@@ -103,7 +109,7 @@ final class RaftTime implements RaftNodeExecutor {
             // Members that started together would otherwise time out together, and split the vote.
             thread.schedule(() -> run(task), delay * random.nextLong(TICK_NANOS / 2, TICK_NANOS * 3 / 2));
         } else {
-            thread.schedule(() -> run(task), unit.toNanos(delay) / RESEND_SPEEDUP);
+            thread.schedule(() -> run(task), unit.toNanos(delay) / RESEND_SPEEDUP + roundTripNanos.getAsLong());
         }
     }
 
@@ -111,6 +117,7 @@ final class RaftTime implements RaftNodeExecutor {
     private void scheduleNextElection(Runnable task) {
         long election = ++elections;
         long least = 2 * syncNanos.getAsLong()
+                + roundTripNanos.getAsLong()
                 + (FIRST_ELECTION_NANOS << Math.min(electionsWithoutLeader++, MOST_ELECTION_DOUBLINGS));
         thread.schedule(
                 () -> {
@@ -126,7 +133,8 @@ final class RaftTime implements RaftNodeExecutor {
             return;
         }
         long now = thread.nanos();
-        runningNanos += Math.min(now - lastTaskNanos, 2 * TICK_NANOS);
+        long elapsed = Math.min(now - lastTaskNanos, 2 * TICK_NANOS);
+        runningNanos += elapsed * SILENCE_NANOS / (SILENCE_NANOS + roundTripNanos.getAsLong());
         lastTaskNanos = now;
         task.run();
     }

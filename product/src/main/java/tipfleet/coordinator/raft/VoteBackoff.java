@@ -12,15 +12,18 @@ import tipfleet.coordinator.raft.PeerMessage.Vote;
  * that candidate syncs its term. And when two members' requests for pre-votes cross, only one backs the other.
  */
 final class VoteBackoff {
-    private static final long ROUND_TRIP_ALLOWANCE_NANOS = MILLISECONDS.toNanos(30);
+    /** Added to the measured round trip. */
+    private static final long SLACK_NANOS = MILLISECONDS.toNanos(30);
 
     private final String self;
+    private final RoundTrips roundTrips;
     private int backedPreVoteTerm;
     private long quietUntilNanos = Long.MIN_VALUE;
     private @Nullable AskPreVote ownRequest;
     private long crossingUntilNanos;
 
-    VoteBackoff(String self) {
+    VoteBackoff(String self, RoundTrips roundTrips) {
+        this.roundTrips = roundTrips;
         this.self = self;
     }
 
@@ -32,14 +35,14 @@ final class VoteBackoff {
             backedPreVoteTerm = outgoing.term();
         }
         if (firstPreVote || (outgoing instanceof Vote vote && vote.granted())) {
-            quietUntilNanos = nowNanos + ROUND_TRIP_ALLOWANCE_NANOS + 2 * syncNanos;
+            quietUntilNanos = nowNanos + SLACK_NANOS + roundTrips.quorumNanos() + 2 * syncNanos;
         }
         if (!(outgoing instanceof AskPreVote request)) {
             return true;
         }
         if (nowNanos >= quietUntilNanos && !request.equals(ownRequest)) {
             ownRequest = request;
-            crossingUntilNanos = nowNanos + ROUND_TRIP_ALLOWANCE_NANOS;
+            crossingUntilNanos = nowNanos + SLACK_NANOS + roundTrips.quorumNanos();
         }
         return nowNanos >= quietUntilNanos;
     }

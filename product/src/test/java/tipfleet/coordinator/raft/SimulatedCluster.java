@@ -36,6 +36,13 @@ final class SimulatedCluster {
 
     Filter drop = (from, to, message) -> false;
 
+    LinkDelay linkDelay = (from, to) -> 0;
+
+    interface LinkDelay {
+        /** Asked once for each message. */
+        long nanos(SimulatedMachine from, SimulatedMachine to);
+    }
+
     interface Filter {
         boolean matches(SimulatedMachine from, SimulatedMachine to, PeerMessage message);
     }
@@ -159,7 +166,7 @@ final class SimulatedCluster {
                     && !cutLinks.contains(List.of(from, to))
                     && random.nextDouble() >= lossChance) {
                 long longest = random.nextDouble() < lateChance ? millis(2000) : millis(1);
-                long delay = random.nextLong(millis(1) / 5, longest);
+                long delay = random.nextLong(millis(1) / 5, longest) + linkDelay.nanos(from, to);
                 timeline.at(timeline.now() + delay, () -> deliver(from, to, envelope));
             }
         }
