@@ -836,7 +836,7 @@ components:
             rest_of_fork or handover.
         holdingBack: {type: array, items: {type: string}, description: The serving replicas that lack the next block.}
         alarms: {type: array, items: {$ref: '#/components/schemas/Error'}}
-        coordinators: {type: array, items: {type: object, required: [id, url, role, term, logIndex]}}
+        coordinators: {type: array, items: {type: object, required: [id, url, role, generation, term, logIndex]}}
         feedUrl: {type: [string, 'null']}
     Drain:
       type: object

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.protocol.Terms;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.Ports;
 
@@ -63,9 +64,9 @@ class CoordinatorFaultsIT {
 
     @Test
     void aLeaderThatKeepsItsQuorumButLosesTheReplicasGivesWay() throws Exception {
-        int term = fleet.cutReplicasOffFromLeader();
+        long term = fleet.cutReplicasOffFromLeader();
         fleet.advance();
-        assertThat(fleet.admin.fleet().coordinators()).anyMatch(node -> node.term() > term);
+        assertThat(fleet.admin.fleet().coordinators()).anyMatch(node -> Terms.of(node.generation(), node.term()) > term);
     }
 
     @Test

@@ -29,6 +29,7 @@ import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.message.FromFeed;
@@ -157,9 +158,9 @@ final class HollowFleet implements AutoCloseable {
     }
 
     /** Returns the term of that leader. */
-    int cutReplicasOffFromLeader() throws Exception {
-        int term = admin.fleet().coordinators().stream()
-                .mapToInt(FleetView.Member::term)
+    long cutReplicasOffFromLeader() throws Exception {
+        long term = admin.fleet().coordinators().stream()
+                .mapToLong(node -> Terms.of(node.generation(), node.term()))
                 .max()
                 .orElseThrow();
         replicas.forEach(replica -> replica.cutOffFromTerm = term);

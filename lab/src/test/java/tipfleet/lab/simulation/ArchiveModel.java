@@ -13,6 +13,9 @@ final class ArchiveModel {
     /** The longest that a write takes. */
     double slowestMillis = 8;
 
+    /** It ignores the order to go away, as it must while coordinator disks go back. */
+    boolean dependable;
+
     ArchiveModel(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
@@ -34,8 +37,15 @@ final class ArchiveModel {
         return recordedEntries;
     }
 
+    boolean isAway() {
+        return outages > 0;
+    }
+
     /** Returns the cure. */
     Runnable goAway() {
+        if (dependable) {
+            return () -> {};
+        }
         outages++;
         return () -> {
             outages--;

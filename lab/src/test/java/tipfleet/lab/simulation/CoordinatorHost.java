@@ -16,29 +16,17 @@ import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.TipId;
 
 /** One start of a coordinator node. */
-final class CoordinatorHost extends Host implements Effects {
+abstract class CoordinatorHost extends Host implements Effects {
     final Coordinator coordinator;
     final Front front;
     final List<SlowTip> slowTips = new ArrayList<>();
-    private final RaftModel raft;
     private final Network network;
-    private final ArchiveModel archive;
-    private int applied;
-
-    /** What it tells polls. It is silent from its start until it has caught up. */
-    private TipId started;
-
-    private int isolations;
-    private long ledTerm;
-    private long obliviousUntil;
     private boolean timing;
     private long busyNanos;
 
     CoordinatorHost(String name, World world) {
         super(name, world.scheduler);
-        archive = world.archive;
         front = new Front(this, world);
-        raft = world.raft;
         network = world.network;
         coordinator = new Coordinator(world.setup.policy(), this);
     }
@@ -47,10 +35,10 @@ final class CoordinatorHost extends Host implements Effects {
         return "coordinator-" + index;
     }
 
-    PollReply pollReply() {
-        return new PollReply(
-                started == null ? null : new PollAnswer(started, StartNumbers.NONE), raft.leader() == this, 1);
-    }
+    abstract PollReply pollReply();
+
+    /** Cuts this node off from the other coordinator nodes; replicas still reach it. Returns the cure. */
+    abstract Runnable isolate();
 
     void connect(ReplicaHost replica) {
         replica.front.connect(this);
@@ -71,71 +59,9 @@ final class CoordinatorHost extends Host implements Effects {
         replica.onDeath(() -> run(() -> coordinator.replicaLinkClosed(connection.down)));
     }
 
-    /** Cuts this node off from the other coordinator nodes; replicas still reach it. Returns the cure. */
-    Runnable isolate() {
-        isolations++;
-        return () -> isolations--;
-    }
-
-    boolean canVote() {
-        return isRunning() && isolations == 0;
-    }
-
-    void elected(long term) {
-        ledTerm = term;
-        obliviousUntil = 0;
-        run(() -> {
-            applyLog();
-            coordinator.elected(term);
-        });
-    }
-
-    /** It hears nothing of its deposing for this long. */
-    void oblivious(long nanos, long term) {
-        obliviousUntil = scheduler.now() + nanos;
-        after(nanos, () -> {
-            if (isolations == 0 && ledTerm == term) {
-                coordinator.deposed();
-                applyLog();
-            }
-        });
-    }
-
-    void catchUp(long delay) {
-        after(delay, () -> {
-            if (isolations == 0 && scheduler.now() >= obliviousUntil) {
-                applyLog();
-            }
-        });
-    }
-
-    void roundConfirmed(long term, long round) {
-        coordinator.roundConfirmed(term, round, clock());
-    }
-
-    @Override
-    public void propose(long term, Command command) {
-        raft.propose(term, command);
-    }
-
-    @Override
-    public void startRound(long term, long round) {
-        raft.startRound(this, term, round);
-    }
-
-    @Override
-    public void writeRecord(long term, long number) {
-        archive.record(applied, () -> run(() -> coordinator.recordWritten(term, number, clock())));
-    }
-
     @Override
     public void pollTip() {
         front.poll(result -> coordinator.polled(result.tip(), clock()));
-    }
-
-    @Override
-    public void chainOffered(StampedChain copy) {
-        throw new AssertionError("the model of Raft asks for no chains");
     }
 
     @Override
@@ -174,16 +100,5 @@ final class CoordinatorHost extends Host implements Effects {
     void tick() {
         coordinator.tick(clock());
         front.tick();
-    }
-
-    private void applyLog() {
-        if (applied + 5 < raft.snapshotIndex && (applied == 0 || raft.leader() != this)) {
-            coordinator.restore(raft.snapshot, clock());
-            applied = raft.snapshotIndex;
-        }
-        while (applied < raft.log.size()) {
-            coordinator.committed(raft.log.get(applied++), clock());
-        }
-        started = raft.startedInThisGeneration();
     }
 }

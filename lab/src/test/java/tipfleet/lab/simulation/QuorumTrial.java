@@ -12,19 +12,31 @@ import java.util.Optional;
  * replicas may have been drained before, or have left or joined since, and those that know least start first. Some come back wiped.
  */
 class QuorumTrial implements Trial {
+    static final class OnRealRaft extends QuorumTrial {
+        @Override
+        Setup setup(int replicas) {
+            return Setup.of(replicas).onRealRaft();
+        }
+    }
+
+    Setup setup(int replicas) {
+        return Setup.of(replicas);
+    }
+
     @Override
     public Optional<String> apply(long seed) {
         return Violation.of(() -> run(new Scheduler(seed, false)));
     }
 
-    private static void run(Scheduler scheduler) {
+    private void run(Scheduler scheduler) {
         int size = scheduler.random.nextInt(3, 9);
         int founders = scheduler.chance(0.7) ? size : scheduler.random.nextInt(2, size);
         boolean drains = scheduler.chance(0.3);
-        World world = new World(Setup.of(size), scheduler);
+        World world = new World(setup(size), scheduler);
         Faults faults = new Faults(world);
         List<ReplicaHost> order = new ArrayList<>(world.replicas);
         List<Runnable> joins = order.stream().skip(founders).map(faults::kill).toList();
+        world.raft.awaitLeader();
         world.publish(3);
 
         if (scheduler.chance(0.5)) {
@@ -41,7 +53,7 @@ class QuorumTrial implements Trial {
             world.ledger.extend();
             scheduler.runFor(scheduler.millis(50, 2_000));
         }
-        int snapshot = world.raft.log.size();
+        Runnable restore = world.raft.backUp();
 
         joins.forEach(Runnable::run);
         scheduler.runFor(scheduler.millis(0, 3_000));
@@ -56,7 +68,7 @@ class QuorumTrial implements Trial {
                 .filter(_ -> scheduler.chance(0.15))
                 .forEach(replica -> world.disks.set(replica.index, new Disk()));
         scheduler.runFor(SECOND);
-        world.raft.forgetAfter(Math.max(snapshot, world.archive.recordedEntries()));
+        restore.run();
         undrains.forEach(undo -> scheduler.after(45 * SECOND, undo));
         world.startAfterPowerCut(order);
     }

@@ -13,20 +13,31 @@ import tipfleet.protocol.leader.Policy;
  * Everything loses power, often just as a tip has been served. The coordinator comes back from the backup, as may
  * the replicas that were away, and the replicas start one by one in any order, with elections between.
  */
-final class RestoreTrial implements Trial {
+class RestoreTrial implements Trial {
+    static final class OnRealRaft extends RestoreTrial {
+        @Override
+        Setup setup(int replicas) {
+            return Setup.of(replicas).onRealRaft();
+        }
+    }
+
+    Setup setup(int replicas) {
+        return Setup.of(replicas);
+    }
+
     @Override
     public Optional<String> apply(long seed) {
         return Violation.of(() -> new Run(new Scheduler(seed, false)).run());
     }
 
-    private static final class Run {
+    private final class Run {
         private final Scheduler scheduler;
         private final World world;
         private final Faults faults;
 
         Run(Scheduler scheduler) {
             this.scheduler = scheduler;
-            Setup setup = Setup.of(scheduler.random.nextInt(3, 7));
+            Setup setup = setup(scheduler.random.nextInt(3, 7));
             world = new World(setup.with(Policy.of(scheduler.pick(List.of(2, 4, 16)), 64)), scheduler);
             faults = new Faults(world);
         }
@@ -38,8 +49,9 @@ final class RestoreTrial implements Trial {
                     leaveAtOnce ? world.setup.replicas() : scheduler.random.nextInt(2, world.setup.replicas() + 1);
             List<Runnable> joins =
                     world.replicas.stream().skip(founders).map(faults::kill).toList();
+            world.raft.awaitLeader();
             world.publish(3);
-            int backup = world.raft.log.size();
+            Runnable restore = world.raft.backUp();
             List<Disk> oldDisks = world.disks.stream().map(Disk::copy).toList();
 
             List<ReplicaHost> away = List.of();
@@ -63,7 +75,7 @@ final class RestoreTrial implements Trial {
             if (scheduler.chance(0.5)) {
                 scheduler.after(scheduler.millis(0, 20_000), faults.loseFeed());
             }
-            world.raft.forgetAfter(Math.max(backup, world.archive.recordedEntries()));
+            restore.run();
             world.startAfterPowerCut(inSomeOrder());
         }
 

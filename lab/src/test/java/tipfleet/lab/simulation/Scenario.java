@@ -65,20 +65,20 @@ final class Scenario {
         return world.setup.replicas() >= 2 ? deadlineTrial() : 0;
     }
 
-    private static Setup drawSetup(Scheduler scheduler) {
+    static Setup drawSetup(Scheduler scheduler) {
         int replicas = scheduler.pick(List.of(1, 2, 3, 3, 4, 4, 5, 6));
 
         // Small windows make blocks settle, and limits bind, within a short run.
         Policy policy = Policy.of(scheduler.pick(List.of(2, 4, 16)), scheduler.pick(List.of(6, 64)));
         ImportPlan.Limits limits =
                 scheduler.chance(0.5) ? ImportPlan.Limits.DEFAULT : new ImportPlan.Limits(2, 6 * Ledger.BLOCK_BYTES);
-        return new Setup(replicas, scheduler.chance(0.8) ? 3 : 5, policy, limits, 150 * MILLISECOND);
+        return new Setup(replicas, scheduler.chance(0.8) ? 3 : 5, policy, limits, 150 * MILLISECOND, false);
     }
 
-    private void chaos() {
+    void chaos() {
         long end = scheduler.now() + CHAOS;
         world.raft.hostile = true;
-        world.archive.slowestMillis = scheduler.pick(List.of(8, 100, 600));
+        world.archive.slowestMillis = world.archive.dependable ? 8 : scheduler.pick(List.of(8, 100, 600));
         World.ImportTime usual = world.importTime;
         world.importTime = (replica, block) -> scheduler.millis(5, scheduler.chance(0.05) ? 1_500 : 60);
         LongSupplier usualWrite = world.chainWriteTime;
@@ -105,11 +105,12 @@ final class Scenario {
         }
     }
 
-    private void recover() {
+    void recover() {
         scheduler.trace(() -> "the faults have stopped");
         world.ledger.extend();
         // Late messages and retried entries of the hostile phase arrive for up to two seconds.
         scheduler.runFor(2 * SECOND);
+        world.raft.awaitLeader();
         while (!world.tipIsHead()) {
             long epoch = world.raft.chain().epoch();
             // A rebuild counts as progress only while P4 lets the tip wait for it.
@@ -126,7 +127,7 @@ final class Scenario {
         world.check();
     }
 
-    private long deadlineTrial() {
+    long deadlineTrial() {
         scheduler.runFor(scheduler.millis(1_000, 1_300));
         // Any number may fail, down to one survivor. The tip may wait only if most of the live are stuck.
         boolean stuck = scheduler.chance(0.25);

@@ -8,18 +8,23 @@ import tipfleet.protocol.replica.ImportPlan;
  * The shape of a simulated fleet.
  *
  * @param queryGapNanos the mean time between queries to one replica, and to one gateway
+ * @param realRaft whether the coordinator runs on {@link RealRaft}
  */
-record Setup(int replicas, int coordinators, Policy policy, ImportPlan.Limits limits, long queryGapNanos) {
+record Setup(int replicas, int coordinators, Policy policy, ImportPlan.Limits limits, long queryGapNanos, boolean realRaft) {
     /** A fleet with the product's defaults. */
     static Setup of(int replicas) {
-        return new Setup(replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND);
+        return new Setup(replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND, false);
     }
 
     Setup with(Policy other) {
-        return new Setup(replicas, coordinators, other, limits, queryGapNanos);
+        return new Setup(replicas, coordinators, other, limits, queryGapNanos, realRaft);
     }
 
     Setup withQueryGap(long nanos) {
-        return new Setup(replicas, coordinators, policy, limits, nanos);
+        return new Setup(replicas, coordinators, policy, limits, nanos, realRaft);
+    }
+
+    Setup onRealRaft() {
+        return new Setup(replicas, coordinators, policy, limits, queryGapNanos, true);
     }
 }

@@ -52,6 +52,11 @@ class SimulationTest {
     }
 
     @Test
+    void theRealLogKeepsEveryPromiseThroughRestartsOldDisksAndArchiveFaults() {
+        RecoveryScenario.TRIALS.forEach(trial -> assertThat(trial.failures(150)).isEmpty());
+    }
+
+    @Test
     void seedReplaysExactly() {
         assertThat(logOfSeed(7)).hasSizeGreaterThan(20).isEqualTo(logOfSeed(7)).isNotEqualTo(logOfSeed(8));
     }

@@ -20,7 +20,7 @@ final class World {
     final Setup setup;
     final Scheduler scheduler;
     final Network network;
-    final RaftModel raft;
+    final Raft raft;
     final ArchiveModel archive;
     final Ledger ledger;
     final List<GatewayHost> gateways = new ArrayList<>();
@@ -47,8 +47,8 @@ final class World {
         this.setup = setup;
         this.scheduler = scheduler;
         network = new Network(scheduler);
-        raft = new RaftModel(scheduler);
         archive = new ArchiveModel(scheduler);
+        raft = setup.realRaft() ? new RealRaft(this) : new IdealRaft(this);
         ledger = new Ledger(this);
         for (int i = 0; i < 2; i++) {
             gateways.add(new GatewayHost("gateway-" + i, this));
@@ -91,7 +91,6 @@ final class World {
 
     void restartCoordinator(int index) {
         if (!raft.nodes.get(index).isAlive()) {
-            raft.nodeRestarts();
             raft.nodes.set(index, newCoordinator(index));
             raft.membersChanged();
         }
@@ -193,7 +192,7 @@ final class World {
     }
 
     private CoordinatorHost newCoordinator(int index) {
-        CoordinatorHost node = new CoordinatorHost(CoordinatorHost.nameOf(index), this);
+        CoordinatorHost node = raft.newNode(index);
         node.front.connect(node);
         for (CoordinatorHost other : raft.nodes) {
             if (other.isAlive()) {

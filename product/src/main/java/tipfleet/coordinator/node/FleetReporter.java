@@ -133,12 +133,13 @@ final class FleetReporter {
                     MemberStatus status = heard.get(seat);
                     String url = url(book.endpoint(seat)).toString();
                     return status == null
-                            ? new FleetView.Member(seat, url, FleetView.Member.UNREACHABLE, 0, 0)
+                            ? new FleetView.Member(seat, url, FleetView.Member.UNREACHABLE, 0, 0, 0)
                             : new FleetView.Member(
                                     seat,
                                     url,
                                     status.role().name().toLowerCase(Locale.ROOT),
-                                    status.term(),
+                                    status.generation() == null ? 0 : status.generation().number(),
+ status.term(),
                                     status.end().index());
                 })
                 .toList();

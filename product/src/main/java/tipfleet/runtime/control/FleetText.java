@@ -37,12 +37,13 @@ public final class FleetText {
 
     public static String members(FleetView view) {
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("COORDINATOR", "ROLE", "TERM", "LOG", "STATUS PAGE"));
+        rows.add(List.of("COORDINATOR", "ROLE", "GENERATION", "TERM", "LOG", "STATUS PAGE"));
         for (FleetView.Member member : view.coordinators()) {
             boolean heard = !member.role().equals(FleetView.Member.UNREACHABLE);
             rows.add(List.of(
                     member.id(),
                     member.role(),
+                    heard ? Integer.toString(member.generation()) : "",
                     heard ? Integer.toString(member.term()) : "",
                     heard ? Long.toString(member.logIndex()) : "",
                     member.url()));

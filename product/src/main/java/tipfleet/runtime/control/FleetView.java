@@ -50,8 +50,8 @@ public record FleetView(
 
     public record Alarm(String code, String message) {}
 
-    /** A coordinator node, whose role is leader, follower, recovering, blank or unreachable. */
-    public record Member(String id, String url, String role, int term, long logIndex) {
+    /** A coordinator node, whose role is leader, follower, recovering, blank, founding or unreachable. */
+    public record Member(String id, String url, String role, int generation, int term, long logIndex) {
         public static final String UNREACHABLE = "unreachable";
     }
 

@@ -2,8 +2,9 @@ package tipfleet.coordinator.raft;
 
 import java.nio.ByteBuffer;
 
-final class MemoryLogFile implements LogFile {
-    byte[] content = new byte[0];
+/** A log file whose content a test can copy and put back. No write changes an array in place. */
+public final class MemoryLogFile implements LogFile {
+    public byte[] content = new byte[0];
 
     static byte[] join(byte[] first, byte[] second) {
         return ByteBuffer.allocate(first.length + second.length)

@@ -10,13 +10,13 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** Claims and records in simulated time. While it is away, calls fail, and some of their writes land much later. */
-public final class SimulatedArchive implements RecoveryArchive {
+public class SimulatedArchive implements RecoveryArchive {
     private static final long LATEST_WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    public boolean away;
-    public long longestCallNanos = TimeUnit.MILLISECONDS.toNanos(5);
+    boolean away;
+    long longestCallNanos = TimeUnit.MILLISECONDS.toNanos(5);
     /** Plants the bug "the founder does not read the records". */
-    public boolean hidesRecords;
+    boolean hidesRecords;
 
     private final ObjLongConsumer<Runnable> after;
     private final Random random;
@@ -29,9 +29,12 @@ public final class SimulatedArchive implements RecoveryArchive {
         this.random = random;
     }
 
-    /** Null if there is none. */
-    public Checkpoint newestRecord() {
-        return newest;
+    protected boolean isAway() {
+        return away;
+    }
+
+    protected long longestCallNanos() {
+        return longestCallNanos;
     }
 
     @Override
@@ -59,7 +62,7 @@ public final class SimulatedArchive implements RecoveryArchive {
         CompletableFuture<T> result = new CompletableFuture<>();
         after.accept(
                 () -> {
-                    if (!away) {
+                    if (!isAway()) {
                         T value = action.get();
                         after.accept(() -> result.complete(value), halfACall());
                         return;
@@ -74,6 +77,6 @@ public final class SimulatedArchive implements RecoveryArchive {
     }
 
     private long halfACall() {
-        return random.nextLong(longestCallNanos / 2);
+        return random.nextLong(longestCallNanos() / 2);
     }
 }

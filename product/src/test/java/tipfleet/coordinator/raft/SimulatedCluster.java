@@ -21,6 +21,10 @@ import tipfleet.coordinator.raft.PeerMessage.Report;
 
 /** Real members, MicroRaft included, on a seeded network and clock. Whoever thinks it leads keeps writing and reading. */
 final class SimulatedCluster {
+    static {
+        System.setProperty("org.slf4j.simpleLogger.log.tipfleet.coordinator.raft", "off");
+    }
+
     final Timeline timeline = new Timeline();
     final History history = new History();
     final Map<SimulatedMachine, Envelope> lastSentBy = new HashMap<>();

@@ -19,50 +19,43 @@ import tipfleet.protocol.roster.RosterEntry;
  * <p>A deposed leader goes on believing that it leads. A quorum round succeeds if its node led when it began, however
  * late the answer comes. Uncommitted entries may survive an election or not, and in a hostile run they come back later.
  */
-final class RaftModel {
+final class IdealRaft extends Raft {
     private static final int SNAPSHOT_EVERY = 10;
 
     private record Proposal(Command command, long durableAt) {}
 
-    final List<CoordinatorHost> nodes = new ArrayList<>();
-    final List<Command> log = new ArrayList<>();
-    final List<Settled> settledLog = new ArrayList<>();
     ReplicatedState.Snapshot snapshot = ReplicatedState.Snapshot.EMPTY;
     int snapshotIndex;
-    boolean hostile;
 
+    private final World world;
     private final Scheduler scheduler;
-    private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
     private final Deque<Proposal> uncommitted = new ArrayDeque<>();
     private final List<Runnable> stalledRounds = new ArrayList<>();
-    private CoordinatorHost leader;
     private long term = Terms.of(1, 0);
     private boolean quorumWasLost;
     private boolean electing;
     private int diskStalls;
 
-    RaftModel(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    IdealRaft(World world) {
+        this.world = world;
+        this.scheduler = world.scheduler;
     }
 
-    /** The last node to be elected, whatever has become of it; null before the first election. */
-    CoordinatorHost leader() {
-        return leader;
+    /** With no quorum to rejoin, nodes that restart found a generation. */
+    @Override
+    CoordinatorHost newNode(int index) {
+        if (index < nodes.size() && 2 * nodes.stream().filter(Host::isAlive).count() <= nodes.size()) {
+            quorumWasLost = true;
+        }
+        return new IdealNode(index, this, world);
     }
 
-    Chain chain() {
-        return state.chain();
+    @Override
+    void awaitLeader() {
+        // An election takes half a second at most, which every deadline has room for.
     }
 
-    ReplicaState stateOf(String replica) {
-        RosterEntry entry = state.roster().find(replica);
-        return entry == null ? null : entry.state();
-    }
-
-    boolean isStarted() {
-        return state.isStarted();
-    }
-
+    @Override
     TipId startedInThisGeneration() {
         TipId started = state.started();
         return started != null && !quorumWasLost && started.generation() == Terms.generation(term) ? started : null;
@@ -76,41 +69,36 @@ final class RaftModel {
         }
     }
 
-    /** The command of an operator, who retries until it commits. */
-    void submit(Command command) {
+    @Override
+    void submit(Command.Drain command) {
         commit(command);
     }
 
-    void startRound(CoordinatorHost node, long roundTerm, long round) {
+    void startRound(IdealNode node, long roundTerm, long round) {
         if (roundTerm == term) {
             stalledRounds.add(() -> node.after(latency(1.3, 4), () -> node.roundConfirmed(roundTerm, round)));
             progress();
         }
     }
 
-    /**
-     * What Raft rules out and old disks do: the log ends earlier than it did. No node may be running.
-     */
-    void forgetAfter(int entries) {
+    /** The log then ends where the backup or the archive's newest record does, whichever is later. */
+    @Override
+    Runnable backUp() {
+        int entries = log.size();
+        return () -> forgetAfter(Math.max(entries, world.archive.recordedEntries()));
+    }
+
+    private void forgetAfter(int entries) {
         log.subList(entries, log.size()).clear();
         uncommitted.clear();
         state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
         log.forEach(state::apply);
         snapshot = state.snapshot();
         snapshotIndex = entries;
-        settledLog
-                .subList((int) state.chain().settledCount(), settledLog.size())
-                .clear();
+        followSettled();
     }
 
-    /** Call before a dead node is replaced by a new process. With no quorum to rejoin, the nodes found a generation. */
-    void nodeRestarts() {
-        if (2 * nodes.stream().filter(CoordinatorHost::isAlive).count() <= nodes.size()) {
-            quorumWasLost = true;
-        }
-    }
-
-    /** Rounds go on, and nothing commits. Returns the cure. */
+    @Override
     Runnable stallDisks() {
         diskStalls++;
         return () -> {
@@ -119,10 +107,10 @@ final class RaftModel {
         };
     }
 
-    /** A node has died, paused or been isolated, or has come back. */
+    @Override
     void membersChanged() {
         progress();
-        nodes.forEach(node -> node.catchUp(0));
+        idealNodes().forEach(node -> node.catchUp(0));
         if (!electing && !leaderIsFit()) {
             electing = true;
             scheduler.after(scheduler.millis(300, 500), () -> {
@@ -135,9 +123,10 @@ final class RaftModel {
         }
     }
 
-    /** Elects someone at this instant, if a quorum can. */
+    /** At this instant. */
+    @Override
     void elect() {
-        List<CoordinatorHost> voters = voters();
+        List<IdealNode> voters = voters();
         if (2 * voters.size() <= nodes.size()) {
             return;
         }
@@ -149,13 +138,14 @@ final class RaftModel {
         uncommitted.clear();
         stalledRounds.clear();
         if (leader != null) {
-            leader.oblivious(scheduler.millis(0, hostile ? 2_000 : 50), term);
+            ((IdealNode) leader).oblivious(scheduler.millis(0, hostile ? 2_000 : 50), term);
         }
-        leader = scheduler.pick(voters);
+        IdealNode winner = scheduler.pick(voters);
+        leader = winner;
         term = quorumWasLost ? Terms.of(Terms.generation(term) + 1, 1) : term + 1;
         quorumWasLost = false;
         scheduler.trace(() -> leader.name + " is elected in term " + term);
-        leader.elected(term);
+        winner.elected(term);
     }
 
     private void append(Command command) {
@@ -187,14 +177,12 @@ final class RaftModel {
         scheduler.trace(() -> "committed " + command);
         log.add(command);
         state.apply(command);
-        state.chain().recentSettled().stream()
-                .filter(entry -> entry.sequence() == settledLog.size())
-                .forEachOrdered(settledLog::add);
+        followSettled();
         if (log.size() % SNAPSHOT_EVERY == 0) {
             snapshot = state.snapshot();
             snapshotIndex = log.size();
         }
-        nodes.forEach(node -> node.catchUp(node == leader ? 0 : scheduler.millis(0.65, hostile ? 100 : 2)));
+        idealNodes().forEach(node -> node.catchUp(node == leader ? 0 : scheduler.millis(0.65, hostile ? 100 : 2)));
     }
 
     private long latency(double least, double most) {
@@ -202,10 +190,14 @@ final class RaftModel {
     }
 
     private boolean leaderIsFit() {
-        return leader != null && !quorumWasLost && leader.canVote() && 2 * voters().size() > nodes.size();
+        return leader != null && !quorumWasLost && voters().contains(leader) && 2 * voters().size() > nodes.size();
     }
 
-    private List<CoordinatorHost> voters() {
-        return nodes.stream().filter(CoordinatorHost::canVote).toList();
+    private List<IdealNode> voters() {
+        return idealNodes().stream().filter(IdealNode::canVote).toList();
+    }
+
+    private List<IdealNode> idealNodes() {
+        return nodes.stream().map(IdealNode.class::cast).toList();
     }
 }
