@@ -1,79 +1,108 @@
-# Recovering a coordinator whose disk is empty or old
+# Recovering a coordinator whose disks are empty or old
+
+One rule replaced five mechanisms: no node votes from its own disk, and a lost quorum returns as a new Raft group, seeded with the archive's help.
+
+[docs/recovery.md](../docs/recovery.md) states the rule. Below, A, B and C are nodes, and T0 and T1 are successive tips.
 
 ## The problem
 
-Raft assumes that a disk keeps its promises. Ours may come back wiped or restored from a backup. If an entry is on A and B
-only, A dies, and B forgets it, then B and the lagging C elect a leader and the tip moves back. All three libraries that we
-tried did exactly that. `RecoveryTest.withoutRecoveryThatMajorityLosesCommits` shows it on today's code with the check
-bypassed. An old disk cannot be recognised from the inside, so every start has to be treated as one.
+Raft assumes that a disk keeps its promises. Ours may come back wiped or restored. If an entry is on A and B only, A dies, and B
+forgets it, then B and the lagging C elect a leader and the tip moves back. All three [libraries that we tried](raft-library.md) did
+that. An old disk cannot be recognised from the inside, so every start has to be treated as one.
+
+Release 0.4.0 had grown five answers, one for each hole that a check found: a starting node compared logs with a majority *without
+it*; [seals and inode times](restored-logs.md) guessed at restores; [replicas gave tips back](tips-from-replicas.md); [the feed
+vouched for the log](rolled-back-volumes.md); and [half of the replicas had to know of each tip](quorum-of-replicas.md). Together
+they guarded against a fault outside the promises, most disks going back unseen, by breaking promises inside them:
+
+- With one node of three dead, a restart of another, disk intact, was a total outage until an operator wrote the first off.
+- With three of five replicas dead, the tip never moved.
+- After each replica had been replaced once, a restart of everything refused every query.
+
+In the simulator, turning off the last three mechanisms broke 0 of 3,000 seeds of ordinary faults, 0 of 1,000 file restores, 1 of
+1,000 volume rollbacks, and 242 of 1,000 rollbacks that took the feed back too. All of that machinery was a search for a witness
+that does not go back with the coordinator. The archive, which history needed anyway, is one.
+
+## What cannot be had
+
+A minority of old disks cannot always be survived. In one run C, a replica and the archive are cut off, so the rest must serve T1.
+They die, B returns with a disk from before T1, and the cuts heal. A second run is the same, but T1 was never posted and B's disk is
+intact. The survivors see the same in both, and must serve T0 in the second. The model finds this in 2,105 states, and the promises
+now name the exception.
 
 ## Options
 
-These were weighed on paper, against MicroRaft's source; only the last was built.
+| Option | Why it lost |
+| --- | --- |
+| Start Raft with votes withheld until caught up | MicroRaft's leader never resends what a follower once acknowledged, and after a full restart there is no leader. |
+| Rejoin under a new identity, by a membership change | It needs a quorum without the member, so a whole cluster could never restart. |
+| Compare logs with a majority of peers, and resume the old group (0.4.0) | Sound with one bad disk, but it needs both peers of three. |
+| Catch up from the archive, and resume the old group (our first plan) | A and B commit T1. Before its record lands, B goes back, catches up from the archive and elects C. Even with every term in the archive, the model fails in six steps. Tried on MicroRaft 0.9, it left A on a history of its own. |
+| Skip the archive when every node answers | All of them may be old. |
+| **Rejoin a running majority, or else found a new group** | Chosen. The old group can never commit again, so nothing has to be reconciled with it. |
 
-1. **Start Raft with votes withheld until caught up.** MicroRaft's leader never lowers a follower's match index, so it never
-   resends what the follower once acknowledged. And after a restart of everything there is no leader to catch up from.
-2. **Rejoin under a new identity, by a membership change.** Sound, but it needs a quorum without the member, so a whole
-   cluster could never restart. An old disk also has an old idea of who the members are.
-3. **Recover before Raft starts.** Ask the peers, take the most up-to-date log whole, and start with the vote in the highest
-   term spent. The state is small, so copying it costs little. A live leader's match index is true again, because its own log
-   was copied. Starting peers can answer too, so any order of restarts works.
+The order of the record and the commits was a second choice:
 
-## The rule
+| Order | Result |
+| --- | --- |
+| **Commit the choice, record it, commit the start** | Safe. Chosen. |
+| The same, with the start as a message outside the log | Safe too, in the model. It saves a commit of a few milliseconds, and adds state that Raft does not carry. |
+| Commit once, then record | One old disk can lose a served tip while the archive works. |
+| Record, then commit once | The record is of an uncommitted entry, and a later term's log that lacks the entry outranks it. |
 
-A member needs answers from intact logs that are a majority *without it*: two of three, three of five. With three members
-that is everyone, and nothing more is needed. With five, one peer may be unheard, and it may be holding a promise that the
-lost disk gave:
+## Each detail is there because the model fails without it
 
-- **An acknowledgement.** An unheard leader has it for entry X, and gets a second from a witness just after that witness
-  answered. X commits on a quorum of which one has forgotten it. So if neither everyone nor the leader of the highest term has
-  answered after 2 s, the witnesses are moved to a later term, and only their answers from there count. It costs one election,
-  in a case where the leader is usually gone anyway.
-- **A vote.** We first thought that spending the vote in the highest term seen, or the one after, was enough. It is not: a
-  candidate retries in ever higher terms without a new pre-vote, so it and the lost member may have been any number of terms
-  ahead. Hence the tickets in `Postbox`: a witness ignores requests for votes that were made before it answered.
+`ModelCheckTest` prints every counter-example in full.
 
-The second needs so narrow an interleaving that we do not count on random faults to find it; both have scripted tests.
+| Without | What happens |
+| --- | --- |
+| A key for each record | A late write of T1 hides T2. |
+| Comparing by position | A history that was given up has the higher epoch, and wins. |
+| The marker | An empty bucket "proves" that there is no newer record. |
+| Claims on disk and in the archive | A half-founded generation 3 outranks a later generation 2 that served T1. |
+| Listing after the nodes have stopped | The old group serves a tip between the listing and its stop, and the nodes that knew go back. |
+| The second round, when there is no archive | C answers, serves T1 with A in another generation, and A goes back and answers too. |
+| Nonces | A node that went back joins one generation twice, or rejoins a replaced one on old answers. |
+| A seed that keeps its old position | A founding that never got a quorum hides the tips served after it. |
+| Silence until a start of the present generation | A seeded node names the tip before one that was served. |
+| Silence until the copied log is applied | A and B serve T1. C holds it unapplied and is elected, B restarts and copies C, and the two prove T0. This needs no bad disk, and our first wording had it wrong. |
+| Ordered start numbers | With mere nonces, two processes of one name can both rejoin. |
 
-## Where we are stricter than the starting design
+The models treat an election as one step, so five nodes keep 0.4.0's tickets in `PeerSender`: a candidate retries in ever higher terms
+without a new pre-vote, so spending a restarted member's vote in the highest term seen is not enough. `VoteCounter` does the same
+for a vote from a replaced process.
 
-It counted every starting peer. We do not count one whose log is missing or damaged until that one has recovered itself. With
-two of three wiped, the survivor may be the one that lagged, and nothing can tell. The cluster then waits and says for whom,
-and `tipfleet members write-off` is the operator's word to go on. One wiped disk during a restart of everything still needs no
-operator: the wiped member recovers from the other two, and then vouches for them.
+## What building it added
 
-What remains: two disks that are *old* at the same time cannot be told from good ones. Three members can then lose commits.
-Five lose none if all answer within the 2 s. The replicas are the second line: see [tips-from-replicas.md](tips-from-replicas.md).
+- **A replica's chain has no log index.** Carrying one through the leader to every replica would have touched each message. Within
+  a term, chains compare by their version, so the replica stores only the term. A seed from a chain gets the lowest position of
+  that term. We changed the models to match, and they still hold, with 1% to 5% more states.
+- **Start numbers begin at the date.** Counting alone is safe, but not live. Restore B and C from backups while A is down, and they take
+  numbers below those that A remembers. When A returns, both would learn of a "later" process and stop for good. The date is not
+  needed for safety, and a clock that is behind costs one more round trip.
+- **A node listens only to the process at a seat's address.** By the plain rule, a twin started by mistake on another host would
+  stop the healthy node, and then never be spoken to itself. Now it is ignored, and prints the command that would move the seat.
+  Letting it take the seat by itself was rejected: an old host that reboots would take the seat back.
+- **Founders take turns by name.** Any moment to claim is safe, but nodes that start together all claim one number, and each then
+  refuses the others. A node also waits 3 s while a majority runs without a leader, since that is usually an election.
+- **The two seconds for replicas are always waited.** Skipping them on a clean restart would save most of a founding. But a
+  restart that looks clean is exactly what a rollback of every disk looks like.
+- **Wrong guess:** that the permission given by `tipfleet restore` could live with the founding. A seed of `RandomFaultsTest` lost it
+  to a full disk, and the operator's command did nothing. It now belongs to the process.
 
 ## Replacing a machine without changing the membership
 
-Since an empty disk can recover, a replacement is just the same seat at another address. Raft's membership never changes,
-which removes its most delicate part and keeps "a majority" meaning one thing to an old disk. The move spreads by gossip, not
-through the log, so it works while there is no quorum, which is when it is needed. It is safe because nodes answer only by
-dialling a seat's address: the newcomer recovers only once a majority talks to it, and so no longer to its predecessor.
-
-The cost: a cluster cannot grow from three to five. The data folder's label names the seats, and a node with other seats
-refuses to start.
+Since an empty disk can recover, a replacement is the same seat at another address. Raft's membership never changes, which removes its
+most delicate part and keeps "a majority" meaning one thing to an old disk. The move spreads by gossip, so it works while there is no
+quorum, which is when it is needed. The cost is that a coordinator cannot grow from three nodes to five.
 
 ## A full disk
 
-A node used to exit when a write failed, since after a failed fsync nobody knows what the file holds. That is safe, but `up`
-restarts nothing, a supervisor would loop, and a node that is down cannot say why. It also cannot vouch for a peer, so in a
-cluster of three one full disk and one restart meant no quorum.
-
-Retrying the write in place was rejected: MicroRaft stops for good after some failed flushes and carries on after others.
-Recovery already assumes that a disk has forgotten its promises. So the member drops its MicroRaft node, reads the file again
-and goes back to recovery, which ends in writing the whole log to a new file. That write is also the test for room, and as it
-needs more than an append does, a nearly full disk does not flap. With a real full tmpfs, under `tipfleet chaos`, one leader
-and then two nodes at once stepped aside and returned with no promise broken. `RandomFaultsTest` now fills disks too, with torn
-appends: 500 seeds at each size lost nothing.
+A node used to exit when a write failed, since after a failed sync nobody knows what the file holds. That is safe, but a supervisor
+would loop, and a node that is down cannot say why. Retrying in place was rejected: MicroRaft stops for good after some failed
+flushes and carries on after others. So the node leaves its generation and recovers as if it had crashed, once it can write the
+whole file anew. That needs more room than an append, so a nearly full disk does not flap.
 
 ## Evidence
 
-`RandomFaultsTest` runs the real MicroRaft under crashes with torn writes, pauses, one-way cuts, loss, delays of up to 2 s,
-slow disks, hand-overs, restarts of everything, and one wiped, old or bit-flipped disk at a time. 10,000 seeds at each of 1,
-3 and 5 members lost no commit, confirmed no stale read, and resumed progress. With recovery bypassed in the simulated
-network, the same test reports a replaced commit.
-
-An earlier run stalled on one seed of 1,000. The simulator had taken a member as recovered while its write was still in
-flight, and damaged a second disk; the cluster was rightly waiting for an operator.
+EVIDENCE

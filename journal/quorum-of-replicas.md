@@ -1,5 +1,7 @@
 # Half of the replicas must know of each tip
 
+Release 0.4.0 held the tip for a quorum of replicas. That is gone: [one recovery rule](coordinator-recovery.md) took its place.
+
 ## The problem
 
 Release 0.3.0 left three rollbacks that moved the tip back, and we had written that none could be closed without breaking P4 or P5. The next independent check showed that this was

@@ -1,5 +1,7 @@
 # The Raft library, and what had to be built around it
 
+We use MicroRaft, because its threads, clock and store can all be handed in, and add the log file, the timers and recovery ourselves.
+
 ## The problem
 
 The coordinator needs a replicated log that fails over in well under a lease (1.2 s), confirms leadership for thousands of
@@ -20,7 +22,7 @@ Throw-away trials before the project began, with three processes and an fsynced 
 Ratis was out on its stale reads. The starting design preferred SOFAJRaft because it is complete. We took MicroRaft
 because it is not: with our own transport there is one TLS stack and no Hessian, second Netty or second RocksDB; we decide
 when a member starts to vote; and executor, clock, store and randomness are all injected, so the real library runs in a
-seeded simulation. The price is `tipfleet.raft`, 1,900 lines, of which 260 only convert messages to plain records.
+seeded simulation. The price is the package `coordinator.raft`, in which 260 lines only convert messages to plain records.
 
 ## What reading its source changed
 
@@ -38,7 +40,7 @@ seeded simulation. The price is `tipfleet.raft`, 1,900 lines, of which 260 only 
 
 `FailoverTest`, three members, 101 seeds, 1 ms syncs; simulated milliseconds until another member leads, as median (worst):
 
-| The leader is | First version | With jittered ticks and `Courtesy` |
+| The leader is | First version | With jittered ticks and `VoteBackoff` |
 | --- | --- | --- |
 | silent | 339 (533) | 263 (356) |
 | killed, so that its sockets close | 91 (188) | 16 (103) |
@@ -59,7 +61,25 @@ dated from before the slowdown. The heir is now judged by its worst.
 A closed socket from the leader skips the timeout. It is only a hint, since a pre-vote still needs a majority that has lost
 the leader too.
 
-Figures from real processes are in [docs/coordinator.md](../docs/coordinator.md).
+Two followers whose pre-votes crossed still backed each other, and a seed in which that happened twice running broke the
+limit of a second. Now only the one whose name comes first is answered. With three members, the worst of 101 seeds fell from 387 to
+287 ms for a silent leader, and from 206 to 35 ms for a killed one.
+
+## Slow links
+
+A leader whose delay rose by 50 ms every 250 ms never fell silent, so it kept its place while every read was refused. And with 150 ms
+each way between all nodes, a new leader stepped down before its followers' first answers came. Both needed a measured round trip.
+
+| Option | Result |
+| --- | --- |
+| Count only quick replies to probes | On paper: it deposes the leader of nodes that are all far apart, too. |
+| The leader measures, and hands over | On paper: its request must cross the link that is full. |
+| A follower ignores a leader that is far from it | On paper: one slow link would leave that follower behind for ever. |
+| **Followers ignore a leader that a majority finds far slower than each other** | Built. It needs nothing from the leader, and one slow link changes nothing. |
+
+Wrong guess: that answered pings would be enough to measure by. Behind a full link the queue grows faster than the answers come, and
+one seed of twenty took over 2.5 s. Pings that are still open now count as a lower bound. Time-outs grow by the round trip to a
+quorum; MicroRaft's silence is a fixed setting, so we slow its clock instead. `SlowLinksTest` keeps a leader at up to 400 ms each way.
 
 ## The log file
 

@@ -1,5 +1,7 @@
 # Knowing that a log was restored
 
+Release 0.4.0 guessed at restores from inode times. That is gone: [one recovery rule](coordinator-recovery.md) took its place.
+
 ## The problem
 
 [Asking half of the replicas](tips-from-replicas.md) was not enough. Once the others are gone, any two can carry the tip on, and

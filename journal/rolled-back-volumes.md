@@ -1,5 +1,7 @@
 # When the coordinator's files show nothing
 
+Release 0.4.0 had the feed vouch for the log. That is gone: [one recovery rule](coordinator-recovery.md) took its place.
+
 ## The problem
 
 A [seal](restored-logs.md) tells a copied folder from the original. A rolled-back volume has the original. The independent check of 0.2.0 rolled

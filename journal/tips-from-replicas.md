@@ -1,5 +1,7 @@
 # Getting lost tips back from the replicas
 
+Release 0.4.0 made a leader wait for replicas and adopt their chain. That is gone: [one recovery rule](coordinator-recovery.md) took its place.
+
 ## The problem
 
 P5 says that old disks never move the tip back. We had noted that two old disks of three "can lose commits". Looking closer:

@@ -41,8 +41,8 @@ final class MembersCommand implements Callable<Integer> {
         public Integer call() throws IOException, InterruptedException {
             fleet.run(admin -> admin.replace(new AdminClient.Replacement(seat, address.toString())));
             System.out.printf(
-                    "%1$s is now the node at %2$s. Start it with --id %1$s, an empty data folder and no --create.%n"
-                            + "Put %1$s=%2$s in its --coordinators, and in every other node's at leisure.%n",
+                    "%1$s is now the node at %2$s. If it is not running yet, start it with --id %1$s, an empty data folder and no --create.%n"
+                            + "No other node's settings need to change. Never start the old process again.%n",
                     seat, address);
             return 0;
         }
