@@ -76,7 +76,7 @@ for a vote from a replaced process.
 
 - **A replica's chain has no log index.** Carrying one through the leader to every replica would have touched each message. Within
   a term, chains compare by their version, so the replica stores only the term. A seed from a chain gets the lowest position of
-  that term. We changed the models to match, and they still hold, with 1% to 5% more states.
+  that term. We changed the models to match, and they still hold, with up to 13% more states.
 - **Start numbers begin at the date.** Counting alone is safe, but not live. Restore B and C from backups while A is down, and they take
   numbers below those that A remembers. When A returns, both would learn of a "later" process and stop for good. The date is not
   needed for safety, and a clock that is behind costs one more round trip.
@@ -105,4 +105,11 @@ whole file anew. That needs more room than an append, so a nearly full disk does
 
 ## Evidence
 
-EVIDENCE
+- **Models.** With three nodes, one block and two foundings, the rule holds in 0.4 to 6.9 million states for each kind of fault; with
+  polls in up to 2.4 million; with twins in up to 8.8 million. All 34 flaws of these three models are caught.
+- **The whole fleet, simulated.** `scripts/simulate recoveries 2000` runs the real log under real replica sessions, pollers and leader:
+  8,000 runs in four trials, two of them 0.4.0's rollback workloads on default settings, broke no promise. Eight bugs planted in the
+  recovery code are caught.
+- **A lesson from those bugs.** Two of them, a seeded or rejoined node that answers polls too soon, passed 100 seeds at first. The
+  wrong answer lasts milliseconds, when replicas are refusing anyway. So the simulator now checks the rule underneath, after every
+  task of every node: it never names a tip older than a served one that it named before. That catches them in 4 and 38 seeds of 100.

@@ -66,7 +66,8 @@ class CoordinatorFaultsIT {
     void aLeaderThatKeepsItsQuorumButLosesTheReplicasGivesWay() throws Exception {
         long term = fleet.cutReplicasOffFromLeader();
         fleet.advance();
-        assertThat(fleet.admin.fleet().coordinators()).anyMatch(node -> Terms.of(node.generation(), node.term()) > term);
+        assertThat(fleet.admin.fleet().coordinators())
+                .anyMatch(node -> Terms.of(node.generation(), node.term()) > term);
     }
 
     @Test

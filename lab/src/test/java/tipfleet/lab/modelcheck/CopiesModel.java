@@ -15,8 +15,15 @@ import java.util.function.BiConsumer;
  * @param forks odd while the ledger is on another branch
  * @param chosen how many of the blocks are the tip or below it
  */
-record CopiesModel(Flaw flaw, int stored, int counted, int lost, int forks, int chosen) implements StateExplorer.State<CopiesModel> {
-    enum Flaw { NONE, COUNT_THE_202, NEWEST_BLOCK_ONLY, FEED_DELETES_SETTLED, REPORT_OUTLIVES_FORK }
+record CopiesModel(Flaw flaw, int stored, int counted, int lost, int forks, int chosen)
+        implements StateExplorer.State<CopiesModel> {
+    enum Flaw {
+        NONE,
+        COUNT_THE_202,
+        NEWEST_BLOCK_ONLY,
+        FEED_DELETES_SETTLED,
+        REPORT_OUTLIVES_FORK
+    }
 
     private static final String[] NAMES = {"the feed", "replica 1", "replica 2", "the archive"};
     private static final int FEED = 0;
@@ -53,21 +60,25 @@ record CopiesModel(Flaw flaw, int stored, int counted, int lost, int forks, int 
             }
             if (holder != ARCHIVE) {
                 int own = copy(holder, 0) | copy(holder, 1);
-                next.accept(name + " loses its disk",
+                next.accept(
+                        name + " loses its disk",
                         with(stored & ~own, counted, lost | stored & own & (counted | chosenCopies())));
                 int forgotten = flaw == Flaw.COUNT_THE_202 && holder == FEED ? 0 : own;
-                next.accept("the leader finds " + name + " gone",
+                next.accept(
+                        "the leader finds " + name + " gone",
                         with(stored, counted & ~forgotten, lost & ~(own & ~chosenCopies())));
             }
         }
         if (forks < MAX_FORKS) {
             int kept = flaw == Flaw.REPORT_OUTLIVES_FORK ? counted : counted & (copy(ARCHIVE, 0) | copy(ARCHIVE, 1));
-            next.accept(onBranch ? "the ledger forks away" : "the ledger returns",
+            next.accept(
+                    onBranch ? "the ledger forks away" : "the ledger returns",
                     new CopiesModel(flaw, stored, kept, lost & chosenCopies(), forks + 1, chosen));
         }
         for (int tip = chosen; onBranch && tip < BLOCKS; tip++) {
             if (mayChoose(tip)) {
-                next.accept("block " + tip + " is chosen", new CopiesModel(flaw, stored, counted, lost, forks, tip + 1));
+                next.accept(
+                        "block " + tip + " is chosen", new CopiesModel(flaw, stored, counted, lost, forks, tip + 1));
             }
         }
     }

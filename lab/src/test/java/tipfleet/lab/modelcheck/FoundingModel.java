@@ -107,7 +107,13 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
     private record Generation(int number, boolean claimInArchive, Log seed, int committed) {}
 
     /** A WAITING node holds no nonce. A STOPPED one has given its nonce to a founder. */
-    private enum Role { WAITING, STOPPED, FOUNDER, FOLLOWER, LEADER }
+    private enum Role {
+        WAITING,
+        STOPPED,
+        FOUNDER,
+        FOLLOWER,
+        LEADER
+    }
 
     private static final class Node implements Cloneable {
         Disk disk = Disk.FIRST;
@@ -121,6 +127,7 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         int answered;
         /** What a founder has gathered. */
         Log newest = Log.EMPTY;
+
         int emptyAnswers;
 
         boolean runsIn(int other) {
@@ -132,8 +139,17 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         }
 
         long fingerprint() {
-            return StateExplorer.mix(disk.bits(), backup.bits(), newest.bits(), role.ordinal() << 24 | generation << 20
-                    | term << 16 | answered << 8 | emptyAnswers << 2 | (committed ? 2 : 0) | (wentBack ? 1 : 0));
+            return StateExplorer.mix(
+                    disk.bits(),
+                    backup.bits(),
+                    newest.bits(),
+                    role.ordinal() << 24
+                            | generation << 20
+                            | term << 16
+                            | answered << 8
+                            | emptyAnswers << 2
+                            | (committed ? 2 : 0)
+                            | (wentBack ? 1 : 0));
         }
 
         Node copy() {
@@ -152,6 +168,7 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
     private List<Log> putsInFlight = List.of();
     /** The newest state that was ever committed, which some replica may have stored. */
     private Log replica = Log.FIRST;
+
     private int blocks;
     private int backups;
     private int owed = 1;
@@ -179,7 +196,9 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         for (Log put : putsInFlight) {
             FoundingModel s = copy();
             s.archive = has(Flaw.ONE_KEY_OVERWRITTEN) ? put : newer(archive, put);
-            s.putsInFlight = putsInFlight.stream().filter(p -> !p.equals(put) && !s.isNeedless(p)).toList();
+            s.putsInFlight = putsInFlight.stream()
+                    .filter(p -> !p.equals(put) && !s.isNeedless(p))
+                    .toList();
             next.accept("the record of " + tip(put.chosen()) + " from generation " + put.generation() + " lands", s);
         }
         for (int g = 1; g < generations.size(); g++) {
@@ -246,7 +265,8 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         }
         // Any number is tried, since what a founder has heard of the others' numbers may be old.
         for (int number = highestClaim(node) + 1;
-                generations.size() <= setup.foundings() && number <= setup.foundings() + 1; number++) {
+                generations.size() <= setup.foundings() && number <= setup.foundings() + 1;
+                number++) {
             FoundingModel s = copy();
             s.generations = with(generations, new Generation(number, false, Log.EMPTY, 0));
             s.answer(i, generations.size(), i);
@@ -272,8 +292,10 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         int answers = count(node -> (node.answered >> g & 1) != 0);
         // Two rounds that show the same nonces prove that all were stopped for this founder at one moment.
         int stillStopped = has(Flaw.NO_SECOND_ROUND) ? answers : count(node -> node.isStoppedFor(g));
-        boolean outbid = archive.generation() >= claim.number() || generations.stream()
-                .anyMatch(other -> other != claim && other.claimInArchive() && other.number() >= claim.number());
+        boolean outbid = archive.generation() >= claim.number()
+                || generations.stream()
+                        .anyMatch(
+                                other -> other != claim && other.claimInArchive() && other.number() >= claim.number());
         boolean mayList = mayGoOnWithArchive(setup.faults() == Faults.MINORITY_OLD_ALL_ANSWER ? stillStopped : answers);
         for (Log offer : replicaOffers()) {
             Log heard = founder.newest.withChain(offer);
@@ -281,7 +303,13 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
                 seed(i, heard, "from every node, without the archive", next);
             }
             if (mayList && !outbid && (claim.claimInArchive() || has(Flaw.NO_CLAIM_IN_ARCHIVE))) {
-                seed(i, has(Flaw.LIST_BEFORE_STOP) ? heard : newer(founder.newest, archive).withChain(offer), "after listing the archive", next);
+                seed(
+                        i,
+                        has(Flaw.LIST_BEFORE_STOP)
+                                ? heard
+                                : newer(founder.newest, archive).withChain(offer),
+                        "after listing the archive",
+                        next);
             }
             if (mayList && has(Flaw.WRONG_BUCKET_ANSWERS)) {
                 seed(i, heard, "after listing an empty bucket", next);
@@ -316,7 +344,12 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         int started = has(Flaw.SEED_KEEPS_STARTED_TIP) ? newest.started() : 0;
         Log seed = has(Flaw.SEED_TAKES_NEW_POSITION)
                 ? new Log(claim.number(), 0, 0, newest.chosen(), 0, false)
-                : new Log(newest.generation(), newest.term(), newest.index(), newest.chosen(), started,
+                : new Log(
+                        newest.generation(),
+                        newest.term(),
+                        newest.index(),
+                        newest.chosen(),
+                        started,
                         started != 0 && newest.recorded());
         FoundingModel s = copy();
         s.set(g, new Generation(claim.number(), claim.claimInArchive(), seed, 0));
@@ -332,7 +365,8 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
             int term = 0;
             for (int j = 0; wins && j < nodes.length; j++) {
                 if ((voters >> j & 1) != 0) {
-                    wins = nodes[j].runsIn(candidate.generation) && nodes[j].disk.log().position() <= log.position();
+                    wins = nodes[j].runsIn(candidate.generation)
+                            && nodes[j].disk.log().position() <= log.position();
                     term = Math.max(term, nodes[j].term + 1);
                 }
             }
@@ -384,8 +418,12 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
             if (has(Flaw.NO_START_ENTRY) && !contains(owed, log.chosen())) {
                 s.serve(start);
             }
-            next.accept(name(i) + (has(Flaw.NO_START_ENTRY) ? " grants " : " proposes to start ") + tip(log.chosen())
-                    + (recorded ? "" : ", without its record"), s);
+            next.accept(
+                    name(i)
+                            + (has(Flaw.NO_START_ENTRY) ? " grants " : " proposes to start ")
+                            + tip(log.chosen())
+                            + (recorded ? "" : ", without its record"),
+                    s);
         }
         // A later choice may replace one that has not started. The replaced block is kept as if it had been served.
         if (blocks < setup.blocks()) {
@@ -451,7 +489,8 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         node.role = Role.FOLLOWER;
         node.generation = generation;
         node.term = term;
-        node.disk = new Disk(Math.max(node.disk.claim(), generations.get(generation).number()), log);
+        node.disk =
+                new Disk(Math.max(node.disk.claim(), generations.get(generation).number()), log);
         return node;
     }
 
@@ -462,7 +501,8 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
     private Log newer(Log held, Log offered) {
         Comparator<Log> order = Comparator.comparingInt(Log::position);
         if (has(Flaw.NEWEST_BY_EPOCH)) {
-            order = Comparator.<Log>comparingInt(log -> Integer.bitCount(log.chosen())).thenComparing(order);
+            order = Comparator.<Log>comparingInt(log -> Integer.bitCount(log.chosen()))
+                    .thenComparing(order);
         }
         return order.compare(offered, held) > 0 ? offered : held;
     }
@@ -526,7 +566,10 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
             // Of a generation that nobody can join or run in, only the claim still matters.
             boolean open = has(Flaw.NO_NONCE) || has(Flaw.RESUME_OLD_GROUP) || count(node -> node.isStoppedFor(id)) > 0;
             boolean live = open || count(node -> node.runsIn(id)) > 0;
-            hash = StateExplorer.mix(hash, open ? g.seed().bits() : 0, live ? g.committed() : 0,
+            hash = StateExplorer.mix(
+                    hash,
+                    open ? g.seed().bits() : 0,
+                    live ? g.committed() : 0,
                     g.number() << 1 | (g.claimInArchive() ? 1 : 0));
         }
         for (Node node : nodes) {
@@ -535,7 +578,10 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         for (Log put : putsInFlight) {
             hash += StateExplorer.mix(put.bits());
         }
-        return StateExplorer.mix(hash, archive.bits(), replica.bits(),
+        return StateExplorer.mix(
+                hash,
+                archive.bits(),
+                replica.bits(),
                 blocks << 16 | backups << 12 | owed << 1 | (violation == null ? 0 : 1));
     }
 
@@ -557,7 +603,9 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
                 Log heard = newest.withChain(offer);
                 int answers = Integer.bitCount(group);
                 if (mayGoOnWithoutArchive(answers, logs) && !contains(heard.chosen(), owed)
-                        || mayGoOnWithArchive(answers) && !contains(newer(newest, archive).withChain(offer).chosen(), owed)) {
+                        || mayGoOnWithArchive(answers)
+                                && !contains(
+                                        newer(newest, archive).withChain(offer).chosen(), owed)) {
                     return Optional.of("a founding by " + names(group) + " would lose " + tip(owed));
                 }
             }
@@ -580,8 +628,11 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
     }
 
     private String names(int group) {
-        return IntStream.range(0, nodes.length).filter(i -> (group >> i & 1) != 0)
-                .mapToObj(FoundingModel::name).toList().toString();
+        return IntStream.range(0, nodes.length)
+                .filter(i -> (group >> i & 1) != 0)
+                .mapToObj(FoundingModel::name)
+                .toList()
+                .toString();
     }
 
     private static String tip(int history) {

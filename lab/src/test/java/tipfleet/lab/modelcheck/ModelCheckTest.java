@@ -66,13 +66,15 @@ class ModelCheckTest {
                 case REPLICAS_IGNORED -> Faults.ANY_OLD_REPLICA_ANSWERS;
                 default -> Faults.MINORITY_OLD;
             };
-            run(false, switch (flaw) {
-                case RESUME_OLD_GROUP, REJOIN_FROM_LEADER_ALONE, NO_NONCE ->
-                    new FoundingModel.Setup(faults, flaw, 3, 1, 1, 2, 0);
-                case ONE_KEY_OVERWRITTEN -> new FoundingModel.Setup(faults, flaw, 3, 2, 1, 1, 0);
-                case NEWEST_BY_EPOCH -> new FoundingModel.Setup(faults, flaw, 3, 3, 1, 1, 0);
-                default -> new FoundingModel.Setup(faults, flaw, 3, 1, 2, 1, 0);
-            });
+            run(
+                    false,
+                    switch (flaw) {
+                        case RESUME_OLD_GROUP, REJOIN_FROM_LEADER_ALONE, NO_NONCE ->
+                            new FoundingModel.Setup(faults, flaw, 3, 1, 1, 2, 0);
+                        case ONE_KEY_OVERWRITTEN -> new FoundingModel.Setup(faults, flaw, 3, 2, 1, 1, 0);
+                        case NEWEST_BY_EPOCH -> new FoundingModel.Setup(faults, flaw, 3, 3, 1, 1, 0);
+                        default -> new FoundingModel.Setup(faults, flaw, 3, 1, 2, 1, 0);
+                    });
         }
 
         private static FoundingModel.Setup rule(
@@ -87,14 +89,19 @@ class ModelCheckTest {
 
     @Nested
     class PollsWithRecovery {
-        private static final PolledRecoveryModel.Bounds ONE_FOUNDING = new PolledRecoveryModel.Bounds(3, 1, 1, 1, 0, true);
-        private static final PolledRecoveryModel.Bounds TWO_BLOCKS = new PolledRecoveryModel.Bounds(3, 2, 1, 1, 0, false);
-        private static final PolledRecoveryModel.Bounds TWO_TERMS = new PolledRecoveryModel.Bounds(3, 1, 1, 2, 0, false);
-        private static final PolledRecoveryModel.Bounds TWO_FOUNDINGS = new PolledRecoveryModel.Bounds(3, 1, 2, 1, 0, false);
+        private static final PolledRecoveryModel.Bounds ONE_FOUNDING =
+                new PolledRecoveryModel.Bounds(3, 1, 1, 1, 0, true);
+        private static final PolledRecoveryModel.Bounds TWO_BLOCKS =
+                new PolledRecoveryModel.Bounds(3, 2, 1, 1, 0, false);
+        private static final PolledRecoveryModel.Bounds TWO_TERMS =
+                new PolledRecoveryModel.Bounds(3, 1, 1, 2, 0, false);
+        private static final PolledRecoveryModel.Bounds TWO_FOUNDINGS =
+                new PolledRecoveryModel.Bounds(3, 1, 2, 1, 0, false);
         private static final PolledRecoveryModel.Bounds BACKUP = new PolledRecoveryModel.Bounds(3, 1, 1, 1, 1, false);
 
         /** Only with five nodes can the answers to a rejoin come from nodes that never ran at one moment. */
-        private static final PolledRecoveryModel.Bounds FIVE_NODES = new PolledRecoveryModel.Bounds(5, 1, 1, 1, 0, true);
+        private static final PolledRecoveryModel.Bounds FIVE_NODES =
+                new PolledRecoveryModel.Bounds(5, 1, 1, 1, 0, true);
 
         @ParameterizedTest
         @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
@@ -125,15 +132,24 @@ class ModelCheckTest {
                 case OWED_BEFORE_A_REPLICA_KNOWS -> Faults.ANY_OLD_REPLICA_ANSWERS;
                 default -> Faults.MINORITY_OLD;
             };
-            run(false, faults, Order.TWO_COMMITS, flaw, switch (flaw) {
-                case REJOIN_ENDS_SILENCE -> TWO_TERMS;
-                case EPOCH_ONLY -> TWO_BLOCKS;
-                default -> ONE_FOUNDING;
-            });
+            run(
+                    false,
+                    faults,
+                    Order.TWO_COMMITS,
+                    flaw,
+                    switch (flaw) {
+                        case REJOIN_ENDS_SILENCE -> TWO_TERMS;
+                        case EPOCH_ONLY -> TWO_BLOCKS;
+                        default -> ONE_FOUNDING;
+                    });
         }
 
         private static void run(
-                boolean sound, Faults faults, Order order, PolledRecoveryModel.Flaw flaw, PolledRecoveryModel.Bounds bounds) {
+                boolean sound,
+                Faults faults,
+                Order order,
+                PolledRecoveryModel.Flaw flaw,
+                PolledRecoveryModel.Bounds bounds) {
             PolledRecoveryModel.Setup setup = new PolledRecoveryModel.Setup(faults, order, flaw, bounds);
             check("polls with recovery, " + setup, sound, new PolledRecoveryModel(setup));
         }
@@ -169,11 +185,14 @@ class ModelCheckTest {
         @ParameterizedTest
         @EnumSource(mode = EXCLUDE, names = "NONE")
         void needEveryPartOfTheRule(TwinsModel.Flaw flaw) {
-            run(TwinsModel.Records.HAS_TIPS, flaw, switch (flaw) {
-                case ANY_FOUNDING -> ONE_FOUNDING;
-                case UNCHECKED_REJOIN, UNCHECKED_RAFT -> TWO_TERMS;
-                default -> ONE_TERM;
-            });
+            run(
+                    TwinsModel.Records.HAS_TIPS,
+                    flaw,
+                    switch (flaw) {
+                        case ANY_FOUNDING -> ONE_FOUNDING;
+                        case UNCHECKED_REJOIN, UNCHECKED_RAFT -> TWO_TERMS;
+                        default -> ONE_TERM;
+                    });
         }
 
         private static void run(TwinsModel.Records records, TwinsModel.Flaw flaw, TwinsModel.Bounds bounds) {

@@ -11,7 +11,14 @@ import java.util.function.Consumer;
  * superseded before its request arrived.
  */
 final class PollModel implements StateExplorer.State<PollModel>, Cloneable {
-    enum Flaw { NONE, POLL_SENT_BEFORE_ARRIVAL, MINORITY_SUFFICES, HIGHEST_WINS, LOWEST_WINS, RESTARTED_NODE_ANSWERS }
+    enum Flaw {
+        NONE,
+        POLL_SENT_BEFORE_ARRIVAL,
+        MINORITY_SUFFICES,
+        HIGHEST_WINS,
+        LOWEST_WINS,
+        RESTARTED_NODE_ANSWERS
+    }
 
     private static final int EPOCHS = 3;
 
@@ -24,6 +31,7 @@ final class PollModel implements StateExplorer.State<PollModel>, Cloneable {
     private int restarted;
     /** What each node told the front, or 0. */
     private int[] votes;
+
     private int tipAtArrival;
     private String wrongAnswer;
 
@@ -105,7 +113,12 @@ final class PollModel implements StateExplorer.State<PollModel>, Cloneable {
 
     @Override
     public long fingerprint() {
-        return StateExplorer.mix(committed, restarted, tipAtArrival, wrongAnswer == null ? 0 : 1,
-                Arrays.hashCode(applied), Arrays.hashCode(votes));
+        return StateExplorer.mix(
+                committed,
+                restarted,
+                tipAtArrival,
+                wrongAnswer == null ? 0 : 1,
+                Arrays.hashCode(applied),
+                Arrays.hashCode(votes));
     }
 }

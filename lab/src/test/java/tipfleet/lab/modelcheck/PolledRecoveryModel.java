@@ -130,10 +130,19 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         }
     }
 
-    private enum Role { WAITING, STOPPED, FOUNDER, FOLLOWER, LEADER }
+    private enum Role {
+        WAITING,
+        STOPPED,
+        FOUNDER,
+        FOLLOWER,
+        LEADER
+    }
 
     /** How far a leader is with its last entry. It is SETTLED once nodes may apply all of it. */
-    private enum Progress { APPENDED, SETTLED }
+    private enum Progress {
+        APPENDED,
+        SETTLED
+    }
 
     private static final class Node implements Cloneable {
         Disk disk = Disk.FIRST;
@@ -145,6 +154,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         Progress progress = Progress.APPENDED;
         /** What a founder has gathered, or the entry that a leader records before it appends it. */
         Log pending = Log.EMPTY;
+
         int emptyAnswers;
         Copy copy = Copy.NONE;
         /** The tip that it names, or 0 while it is silent. */
@@ -185,11 +195,24 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         }
 
         long fingerprint(int possibleReplies, int owedAlready) {
-            long small = (long) acknowledged << 40 | (long) applied << 32 | role.ordinal() << 24 | generation << 20
-                    | term << 16 | answered << 8 | emptyAnswers << 4 | progress.ordinal() << 2 | (vouched ? 2 : 0)
+            long small = (long) acknowledged << 40
+                    | (long) applied << 32
+                    | role.ordinal() << 24
+                    | generation << 20
+                    | term << 16
+                    | answered << 8
+                    | emptyAnswers << 4
+                    | progress.ordinal() << 2
+                    | (vouched ? 2 : 0)
                     | (wentBack ? 1 : 0);
-            return StateExplorer.mix(disk.bits(), backup.bits(), pending.bits() << 20 | awaited, copy.bits(), small,
-                    said & possibleReplies & ~owedAlready, saidStale & possibleReplies);
+            return StateExplorer.mix(
+                    disk.bits(),
+                    backup.bits(),
+                    pending.bits() << 20 | awaited,
+                    copy.bits(),
+                    small,
+                    said & possibleReplies & ~owedAlready,
+                    saidStale & possibleReplies);
         }
 
         Node copy() {
@@ -209,6 +232,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     private List<Log> putsInFlight = List.of();
     /** If a replica answers, what it has stored. Otherwise the newest that any may have stored. */
     private Log replica = Log.FIRST;
+
     private int blocks;
     private int backups;
     private int owed = 1;
@@ -279,12 +303,16 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     }
 
     private int named(Node node) {
-        return has(Flaw.RESTARTED_NODE_ANSWERS) && !node.runs() ? node.disk.log().started() : node.applied;
+        return has(Flaw.RESTARTED_NODE_ANSWERS) && !node.runs()
+                ? node.disk.log().started()
+                : node.applied;
     }
 
     /** A reply has the generation's number, not its random id. Each number has eight bits, one for each tip. */
     private int reply(Node node) {
-        int number = node.runs() ? generations.get(node.generation).number() : node.disk.log().generation();
+        int number = node.runs()
+                ? generations.get(node.generation).number()
+                : node.disk.log().generation();
         return bit(named(node)) << 8 * (number - 1);
     }
 
@@ -294,8 +322,12 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
      */
     private boolean isOwedIfProved(Node node, int tip) {
         Generation own = generations.get(node.generation);
-        return owesAll() || node.runs() && ((own.recorded() & bit(tip)) != 0
-                || replicaAnswers() && replica.generation() == own.number() && contains(replica.chosen(), tip));
+        return owesAll()
+                || node.runs()
+                        && ((own.recorded() & bit(tip)) != 0
+                                || replicaAnswers()
+                                        && replica.generation() == own.number()
+                                        && contains(replica.chosen(), tip));
     }
 
     /**
@@ -334,7 +366,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             next.accept(name(i) + "'s disk is backed up", s);
         }
         if (anyOld() || count(other -> other.wentBack || other == node) < majority()) {
-            for (Disk disk : node.backup == Disk.FIRST ? List.of(Disk.FIRST, new Disk(0, Log.EMPTY))
+            for (Disk disk : node.backup == Disk.FIRST
+                    ? List.of(Disk.FIRST, new Disk(0, Log.EMPTY))
                     : List.of(Disk.FIRST, node.backup, new Disk(0, Log.EMPTY))) {
                 PolledRecoveryModel s = copy();
                 Node back = s.stop(i);
@@ -352,7 +385,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                 continue;
             }
             Log log = leader.disk.log();
-            int applied = has(Flaw.REJOIN_ENDS_SILENCE) ? leader.applied
+            int applied = has(Flaw.REJOIN_ENDS_SILENCE)
+                    ? leader.applied
                     : leader.progress == Progress.SETTLED ? tipAt(leader.generation, log) : Copy.NOT_YET;
             Copy copy = new Copy(leader.generation, leader.term, log, applied);
             if (count(peer -> peer.follows(leader.generation, leader.term)) >= majority()
@@ -385,7 +419,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         }
         for (int i = 0; i < nodes.length; i++) {
             Node peer = nodes[i];
-            boolean vouched = asked != Copy.NONE && peer.copy == Copy.NONE
+            boolean vouched = asked != Copy.NONE
+                    && peer.copy == Copy.NONE
                     && (peer.vouched || peer.follows(asked.generation(), asked.term()));
             if (vouched != peer.vouched) {
                 edit(i).vouched = vouched;
@@ -445,15 +480,23 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         }
         int answers = count(node -> (node.answered >> g & 1) != 0);
         int stillStopped = count(node -> node.isStoppedFor(g));
-        boolean outbid = archive.generation() >= claim.number() || generations.stream()
-                .anyMatch(other -> other != claim && other.claimInArchive() && other.number() >= claim.number());
+        boolean outbid = archive.generation() >= claim.number()
+                || generations.stream()
+                        .anyMatch(
+                                other -> other != claim && other.claimInArchive() && other.number() >= claim.number());
         for (Log offer : replicaOffers()) {
             Log heard = founder.pending.withChain(offer);
             if (mayGoOnWithoutArchive(stillStopped, answers - founder.emptyAnswers)) {
                 seed(i, heard, "from every node, without the archive", next);
             }
             if (mayGoOnWithArchive(allAnswer() ? stillStopped : answers) && !outbid && claim.claimInArchive()) {
-                seed(i, has(Flaw.LIST_BEFORE_STOP) ? heard : founder.pending.newer(archive).withChain(offer), "after listing the archive", next);
+                seed(
+                        i,
+                        has(Flaw.LIST_BEFORE_STOP)
+                                ? heard
+                                : founder.pending.newer(archive).withChain(offer),
+                        "after listing the archive",
+                        next);
             }
         }
     }
@@ -494,15 +537,24 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             PolledRecoveryModel s = copy();
             s.archive = put;
             // A record that no listing would ever pick counts as landed.
-            s.putsInFlight = putsInFlight.stream().filter(other -> other.position() > put.position()).toList();
+            s.putsInFlight = putsInFlight.stream()
+                    .filter(other -> other.position() > put.position())
+                    .toList();
             next.accept("the record of " + tip(put.chosen()) + " from generation " + put.generation() + " lands", s);
         }
         for (int g = 1; g < generations.size(); g++) {
             Generation claim = generations.get(g);
             if (!claim.claimInArchive()) {
                 PolledRecoveryModel s = copy();
-                s.set(g, new Generation(
-                        claim.number(), true, claim.seed(), claim.inherited(), claim.starts(), claim.recorded()));
+                s.set(
+                        g,
+                        new Generation(
+                                claim.number(),
+                                true,
+                                claim.seed(),
+                                claim.inherited(),
+                                claim.starts(),
+                                claim.recorded()));
                 next.accept("the claim of " + claim.number() + " lands in the archive", s);
             }
         }
@@ -518,7 +570,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             int term = 0;
             for (int j = 0; wins && j < nodes.length; j++) {
                 if ((voters >> j & 1) != 0) {
-                    wins = nodes[j].runsIn(candidate.generation) && nodes[j].disk.log().position() <= log.position();
+                    wins = nodes[j].runsIn(candidate.generation)
+                            && nodes[j].disk.log().position() <= log.position();
                     term = Math.max(term, nodes[j].term + 1);
                 }
             }
@@ -585,8 +638,15 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         leader.progress = Progress.SETTLED;
         if (log.started() != 0) {
             Generation own = generations.get(g);
-            set(g, new Generation(own.number(), own.claimInArchive(), own.seed(), own.inherited(),
-                    own.starts() | bit(tip), own.recorded() | (recorded && !owesAll() ? bit(tip) : 0)));
+            set(
+                    g,
+                    new Generation(
+                            own.number(),
+                            own.claimInArchive(),
+                            own.seed(),
+                            own.inherited(),
+                            own.starts() | bit(tip),
+                            own.recorded() | (recorded && !owesAll() ? bit(tip) : 0)));
             leader.applied = has(Flaw.REJOIN_ENDS_SILENCE) ? tip : leader.applied;
             owed |= has(Flaw.ANNOUNCED_AT_COMMIT) ? tip : 0;
         }
@@ -596,7 +656,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                 edit(j).awaited = 0;
                 nodes[j].applied = tip;
             }
-            if (copy.applied() == Copy.NOT_YET && copy.generation() == g && copy.log().position() <= log.position()) {
+            if (copy.applied() == Copy.NOT_YET
+                    && copy.generation() == g
+                    && copy.log().position() <= log.position()) {
                 edit(j).copy = new Copy(g, copy.term(), copy.log(), tip);
             }
         }
@@ -632,8 +694,10 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                 if (leader.pending != Log.EMPTY) {
                     boolean recorded = !putsInFlight.contains(leader.pending);
                     s.append(i, log.then(leader.pending.chosen(), leader.pending.chosen(), recorded && !owesAll()));
-                    next.accept(name(i) + " proposes " + tip(leader.pending.chosen())
-                            + (recorded ? "" : ", without its record"), s);
+                    next.accept(
+                            name(i) + " proposes " + tip(leader.pending.chosen())
+                                    + (recorded ? "" : ", without its record"),
+                            s);
                 } else if (log.started() == 0 || mayChoose) {
                     s.blocks += log.started() == 0 ? 0 : 1;
                     Log entry = log.then(tip, tip, !owesAll());
@@ -676,7 +740,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     private Node run(int i, int generation, int term, Log log) {
         Node node = stop(i);
         node.generation = generation;
-        node.disk = new Disk(Math.max(node.disk.claim(), generations.get(generation).number()), log);
+        node.disk =
+                new Disk(Math.max(node.disk.claim(), generations.get(generation).number()), log);
         return follow(i, term, log);
     }
 
@@ -719,7 +784,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     }
 
     private boolean owesAll() {
-        return setup.faults() == FoundingModel.Faults.INTACT_DISKS || allAnswer() || has(Flaw.OWED_BEFORE_A_REPLICA_KNOWS)
+        return setup.faults() == FoundingModel.Faults.INTACT_DISKS
+                || allAnswer()
+                || has(Flaw.OWED_BEFORE_A_REPLICA_KNOWS)
                 || setup.faults() == FoundingModel.Faults.MINORITY_OLD_ALL_OWED;
     }
 
@@ -753,7 +820,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                 Log heard = newest.withChain(offer);
                 int answers = Integer.bitCount(group);
                 if (mayGoOnWithoutArchive(answers, logs) && !contains(heard.chosen(), owed)
-                        || mayGoOnWithArchive(answers) && !contains(newest.newer(archive).withChain(offer).chosen(), owed)) {
+                        || mayGoOnWithArchive(answers)
+                                && !contains(
+                                        newest.newer(archive).withChain(offer).chosen(), owed)) {
                     return Optional.of("a founding by " + names(group) + " would lose " + tip(owed));
                 }
             }
@@ -773,7 +842,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             boolean open = has(Flaw.NO_NONCE) || count(node -> node.isStoppedFor(id)) > 0;
             boolean live = open || count(n -> n.runsIn(id) || n.copy != Copy.NONE && n.copy.generation() == id) > 0;
             possibleReplies |= live ? 0xff << 8 * (g.number() - 1) : 0;
-            hash = StateExplorer.mix(hash, open ? g.seed().bits() : 0,
+            hash = StateExplorer.mix(
+                    hash,
+                    open ? g.seed().bits() : 0,
                     live ? g.inherited() << 16 | g.starts() << 8 | g.recorded() : 0,
                     g.number() << 1 | (g.claimInArchive() ? 1 : 0));
         }
@@ -787,7 +858,10 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         for (Log put : putsInFlight) {
             hash += StateExplorer.mix(put.bits());
         }
-        return StateExplorer.mix(hash, archive.bits(), replica.bits(),
+        return StateExplorer.mix(
+                hash,
+                archive.bits(),
+                replica.bits(),
                 blocks << 16 | backups << 12 | owed << 1 | (violation == null ? 0 : 1));
     }
 
@@ -851,8 +925,11 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     }
 
     private String names(int group) {
-        return IntStream.range(0, nodes.length).filter(i -> (group >> i & 1) != 0)
-                .mapToObj(PolledRecoveryModel::name).toList().toString();
+        return IntStream.range(0, nodes.length)
+                .filter(i -> (group >> i & 1) != 0)
+                .mapToObj(PolledRecoveryModel::name)
+                .toList()
+                .toString();
     }
 
     private static String tip(int history) {

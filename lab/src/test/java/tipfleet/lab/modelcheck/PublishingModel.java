@@ -33,7 +33,14 @@ record PublishingModel(Flaw flaw, List<Block> byOrder, Set<Block> heads, Block h
 
     /** Two branches, A and B, that part at G. */
     enum Block {
-        G(null), A1(G), A2(A1), A3(A2), A4(A3), B1(G), B2(B1), B3(B2);
+        G(null),
+        A1(G),
+        A2(A1),
+        A3(A2),
+        A4(A3),
+        B1(G),
+        B2(B1),
+        B3(B2);
 
         final Block parent;
 
@@ -105,7 +112,9 @@ record PublishingModel(Flaw flaw, List<Block> byOrder, Set<Block> heads, Block h
     }
 
     private List<Block> reachableTips() {
-        List<Block> newer = head.andAncestors().filter(block -> byOrder.indexOf(block) > byOrder.indexOf(tip)).toList();
+        List<Block> newer = head.andAncestors()
+                .filter(block -> byOrder.indexOf(block) > byOrder.indexOf(tip))
+                .toList();
         return newer.reversed().stream()
                 .limit(flaw == Flaw.ONE_SUCCESSOR_IMPORTED ? 1 : newer.size())
                 .filter(block -> heads.contains(block) || flaw == Flaw.STAGED_MAY_BE_TIP)

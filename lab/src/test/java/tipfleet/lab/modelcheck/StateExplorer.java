@@ -48,11 +48,13 @@ final class StateExplorer {
         List<Visit<S>> level = List.of(new Visit<>(initial, null));
         while (!level.isEmpty()) {
             makeRoom(states + 6L * level.size());
-            level = level.parallelStream().<Visit<S>>mapMulti((visit, found) -> visit.state().steps((step, next) -> {
-                if (isNew(next.fingerprint())) {
-                    found.accept(new Visit<>(next, new Trace(visit.trace(), step.intern())));
-                }
-            })).toList();
+            level = level.parallelStream()
+                    .<Visit<S>>mapMulti((visit, found) -> visit.state().steps((step, next) -> {
+                        if (isNew(next.fingerprint())) {
+                            found.accept(new Visit<>(next, new Trace(visit.trace(), step.intern())));
+                        }
+                    }))
+                    .toList();
             states += level.size();
             Optional<Trace> bad = level.parallelStream()
                     .flatMap(visit -> visit.state().violation().stream()

@@ -92,7 +92,15 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         }
     }
 
-    private enum Role { UNBORN, DEAD, WAITING, STOPPED, FOUNDER, FOLLOWER, LEADER }
+    private enum Role {
+        UNBORN,
+        DEAD,
+        WAITING,
+        STOPPED,
+        FOUNDER,
+        FOLLOWER,
+        LEADER
+    }
 
     private static final class Process implements Cloneable {
         // On its disk.
@@ -140,8 +148,15 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         long fingerprint(boolean twin, int newerTwin, boolean foundings) {
             int listeners = newerTwin == B ? told : told & ~3 | told >> 1 & 1 | told << 1 & 2;
             int standing = foundings ? (newcomer ? 2 : 0) | (replaced ? 1 : 0) : 0;
-            long small = (long) listeners << 32 | (twin ? 1 << 28 : 0) | role.ordinal() << 24 | number << 18
-                    | (foundings ? claim << 14 : 0) | generation << 10 | term << 6 | applied << 2 | standing;
+            long small = (long) listeners << 32
+                    | (twin ? 1 << 28 : 0)
+                    | role.ordinal() << 24
+                    | number << 18
+                    | (foundings ? claim << 14 : 0)
+                    | generation << 10
+                    | term << 6
+                    | applied << 2
+                    | standing;
             long logs = heard.bits(newerTwin) << 28 | (long) awaited << 16 | (foundings || runs() ? log.bits() : 0);
             return StateExplorer.mix(small, logs, said, saidStale);
         }
@@ -164,6 +179,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     private final Bounds bounds;
     /** The index of B', which is the last. */
     private final int second;
+
     private final int[] majorities;
     private Process[] all;
     private boolean begun;
@@ -172,6 +188,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     private int claims = 1;
     /** The highest claim that is sure to be in the archive, since its founder went on. */
     private int archivedClaim;
+
     private int blocks;
     private int restartsLeft;
     private int owed = 1;
@@ -286,8 +303,9 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         IntUnaryOperator number = i -> numberIn(replies.applyAsLong(all[i]), reply);
         for (int group : majorities) {
             int twin = in(group, B) ? number.applyAsInt(B) : in(group, second) ? number.applyAsInt(second) : 0;
-            if (every(group, i -> number.applyAsInt(i) != 0
-                    && (has(Flaw.UNCHECKED_POLL) || fits(twin, number.applyAsInt(i))))) {
+            if (every(
+                    group,
+                    i -> number.applyAsInt(i) != 0 && (has(Flaw.UNCHECKED_POLL) || fits(twin, number.applyAsInt(i))))) {
                 return true;
             }
         }
@@ -318,8 +336,10 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private static boolean holds(Process process, Log entry) {
-        return process.runs() && process.generation == entry.generation()
-                && process.log.position() >= entry.position() && contains(process.log.tip(), entry.tip());
+        return process.runs()
+                && process.generation == entry.generation()
+                && process.log.position() >= entry.position()
+                && contains(process.log.tip(), entry.tip());
     }
 
     // Starts and rejoins.
@@ -393,7 +413,8 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
                 next.accept(name(j) + " answers " + name(i) + (all[j].role == Role.LEADER ? " with its log" : ""), s);
             }
         }
-        if (heard.log() != Log.EMPTY && namesThatTold(rejoinBit(i)) >= majority()
+        if (heard.log() != Log.EMPTY
+                && namesThatTold(rejoinBit(i)) >= majority()
                 && (has(Flaw.UNCHECKED_REJOIN) || fits(heard.twin(), all[i].number))) {
             TwinsModel s = copy();
             s.rejoinWith(i, heard.log());
@@ -407,7 +428,8 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
             stop(i);
         }
         Heard before = all[i].heard;
-        Log log = peer.role == Role.LEADER && peer.term >= before.term() ? peer.log
+        Log log = peer.role == Role.LEADER && peer.term >= before.term()
+                ? peer.log
                 : peer.term > before.term() ? Log.EMPTY : before.log();
         int twin = isTwin(j) ? Math.max(peer.number, before.twin()) : before.twin();
         edit(i).heard = new Heard(peer.generation, Math.max(before.term(), peer.term), log, twin, 0);
@@ -422,7 +444,9 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         for (int j = 0; j < all.length; j++) {
             Process leader = all[j];
             for (int group : majorities) {
-                if (leader.role == Role.LEADER && in(group, j) && every(group, k -> all[k].follows(leader))
+                if (leader.role == Role.LEADER
+                        && in(group, j)
+                        && every(group, k -> all[k].follows(leader))
                         && (has(Flaw.UNCHECKED_REJOIN) || counts(group | 1 << i))) {
                     TwinsModel s = copy();
                     s.learn(i, highestNumber(group));
@@ -462,7 +486,11 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         peer.generation = peer.claim = generation;
         peer.told |= claimBit(generation);
         Heard before = all[founder].heard;
-        edit(founder).heard = new Heard(0, 0, before.log().newer(peer.log), isTwin(j) ? peer.number : before.twin(),
+        edit(founder).heard = new Heard(
+                0,
+                0,
+                before.log().newer(peer.log),
+                isTwin(j) ? peer.number : before.twin(),
                 peer.newcomer ? j : before.newcomer());
         learn(founder, peer.number);
     }
@@ -481,8 +509,10 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
             }
         }
         Log seed = heard.log().newer(archive());
-        if (namesThatTold(claimBit(generation)) >= majority() && Math.max(seed.generation(), archivedClaim) < generation
-                && fits(heard.twin(), founder.number) && !isAssumedAway(heard.newcomer())) {
+        if (namesThatTold(claimBit(generation)) >= majority()
+                && Math.max(seed.generation(), archivedClaim) < generation
+                && fits(heard.twin(), founder.number)
+                && !isAssumedAway(heard.newcomer())) {
             TwinsModel s = copy();
             s.archivedClaim = setup.records() == Records.HAS_TIPS ? generation : 0;
             // A node that joins late only takes its later steps late. One that never joins has stopped waiting.
@@ -505,19 +535,26 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     private void elect(int i, BiConsumer<String, TwinsModel> next) {
         Process candidate = all[i];
         for (int group : majorities) {
-            if (!in(group, i) || !every(group, j -> all[j].runs() && all[j].generation == candidate.generation
-                    && all[j].log.position() <= candidate.log.position())) {
+            if (!in(group, i)
+                    || !every(
+                            group,
+                            j -> all[j].runs()
+                                    && all[j].generation == candidate.generation
+                                    && all[j].log.position() <= candidate.log.position())) {
                 continue;
             }
             int term = 1 + members(group).map(j -> all[j].term).max().orElseThrow();
-            boolean heeded = has(Flaw.UNCHECKED_RAFT) || (has(Flaw.RAFT_CARRIES_NO_TABLE)
-                    ? every(group, j -> counts(1 << i | 1 << j)) : counts(group));
+            boolean heeded = has(Flaw.UNCHECKED_RAFT)
+                    || (has(Flaw.RAFT_CARRIES_NO_TABLE) ? every(group, j -> counts(1 << i | 1 << j)) : counts(group));
             if (heeded && term <= bounds.terms()) {
                 TwinsModel s = copy();
                 members(group).forEach(j -> s.follow(j, term, all[j].log));
                 s.learn(i, has(Flaw.RAFT_CARRIES_NO_TABLE) ? 0 : highestNumber(group));
-                if (!s.every(-1, j -> s.all[j].role != Role.LEADER || s.all[j].term != term
-                        || s.all[j].generation != candidate.generation)) {
+                if (!s.every(
+                        -1,
+                        j -> s.all[j].role != Role.LEADER
+                                || s.all[j].term != term
+                                || s.all[j].generation != candidate.generation)) {
                     s.violation = "term " + term + " has two leaders";
                 }
                 s.append(i, new Log(candidate.generation, term, 0, candidate.log.tip()));
@@ -545,7 +582,8 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
                 if (commits) {
                     s.forget(leaderBit(leader));
                     s.committed = Stream.concat(committed.stream(), Stream.of(log))
-                            .sorted((a, b) -> a.bits() - b.bits()).toList();
+                            .sorted((a, b) -> a.bits() - b.bits())
+                            .toList();
                     s.newest = newest.newer(log);
                 }
                 next.accept(name(j) + " stores " + name(i) + "'s log" + (commits ? ", which commits" : ""), s);
@@ -563,8 +601,12 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     /** Drops all that the process has in memory, but for its number. */
     private Process stop(int i) {
         Process before = all[i];
-        forget(before.role == Role.LEADER ? leaderBit(before)
-                : before.role == Role.FOUNDER ? claimBit(before.generation) : isRejoining(i) ? rejoinBit(i) : 0);
+        forget(
+                before.role == Role.LEADER
+                        ? leaderBit(before)
+                        : before.role == Role.FOUNDER
+                                ? claimBit(before.generation)
+                                : isRejoining(i) ? rejoinBit(i) : 0);
         Process process = edit(i);
         process.role = Role.WAITING;
         process.generation = process.term = process.applied = process.awaited = 0;
@@ -687,7 +729,9 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         for (int group : bounds.foundings() == 0 || owed == 1 ? new int[0] : majorities) {
             Log seed = members(group).mapToObj(i -> all[i].log).reduce(archive(), Log::newer);
             int newcomer = members(group).filter(i -> all[i].newcomer).findAny().orElse(0);
-            if (!contains(seed.tip(), owed) && every(group, i -> all[i].alive()) && counts(group)
+            if (!contains(seed.tip(), owed)
+                    && every(group, i -> all[i].alive())
+                    && counts(group)
                     && !isAssumedAway(newcomer)) {
                 return Optional.of("a founding by " + names(group) + " would lose " + tip(owed));
             }
@@ -706,7 +750,11 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         for (Log entry : committed) {
             hash = StateExplorer.mix(hash, entry.bits());
         }
-        return StateExplorer.mix(hash, newest.bits(), restartsLeft, archivedClaim,
+        return StateExplorer.mix(
+                hash,
+                newest.bits(),
+                restartsLeft,
+                archivedClaim,
                 claims << 12 | blocks << 8 | owed << 2 | (begun ? 2 : 0) | (violation == null ? 0 : 1));
     }
 

@@ -1,16 +1,8 @@
 package tipfleet.lab.simulation;
 
-import java.util.ArrayList;
-import java.util.List;
-import tipfleet.protocol.Outbox;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.chain.StampedChain;
-import tipfleet.protocol.leader.Coordinator;
-import tipfleet.protocol.leader.Effects;
-import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
-import tipfleet.protocol.message.ToCoordinator;
-import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.poll.PollAnswer;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.TipId;

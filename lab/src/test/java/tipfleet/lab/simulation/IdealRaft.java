@@ -4,14 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Terms;
-import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.poll.TipId;
-import tipfleet.protocol.roster.RosterEntry;
 
 /**
  * What Raft guarantees, and no more: one committed log, and one leader for each term.

@@ -77,14 +77,27 @@ enum PlantedBug {
             "P5",
             replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()")),
     CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { writeRecord(now); }", "")),
-    FOUNDER_IGNORES_THE_RECORD("P2", RestoreTrial.OnRealRaft.class, founding("consider(found.record(),", "consider(null,")),
-    FOUNDER_IGNORES_THE_REPLICAS("P", RecoveryScenario.MissedByTheArchive.class, founding("newestChain = chain;", "")),
-    FOUNDER_IGNORES_OTHER_LOGS("P", RecoveryScenario.MissedByTheArchive.class, founding("consider(stopped.state(),", "consider(null,")),
-    MAJORITY_STANDS_IN_FOR_THE_ARCHIVE("P", RecoveryScenario.MissedByTheArchive.class, founding("|| !silentMembers().isEmpty() ||", "||")),
-    GENERATION_NUMBER_USED_AGAIN("P", RecoveryScenario.class, founding("taken >= generation.number()", "false")),
-    SEEDED_NODE_ANSWERS_POLLS("P2", RecoveryScenario.class, new Edit("coordinator.node.Replication", "&& started.generation() == caughtUpIn", "")),
-    REJOINED_NODE_ANSWERS_POLLS_AT_ONCE("P2", RecoveryScenario.class, new Edit("coordinator.raft.Consensus", "&& !awaited.isAfter(applied)", "")),
-    NEWEST_BY_TERM_ALONE("P", RecoveryScenario.class, new Edit("coordinator.raft.LogPosition", "comparingInt(LogPosition::generation)", "comparingInt(LogPosition::term)"));
+    FOUNDER_IGNORES_THE_RECORD(
+            "P2", RestoreTrial.OnRealRaft.class, founding("consider(found.record(),", "consider(null,")),
+    FOUNDER_IGNORES_THE_REPLICAS("P2", RecoveryScenario.MissedByTheArchive.class, founding("newestChain = chain;", "")),
+    FOUNDER_IGNORES_OTHER_LOGS(
+            "P2", RecoveryScenario.MissedByTheArchive.class, founding("consider(stopped.state(),", "consider(null,")),
+    MAJORITY_STANDS_IN_FOR_THE_ARCHIVE(
+            "P2", RecoveryScenario.MissedByTheArchive.class, founding("|| !silentMembers().isEmpty() ||", "||")),
+    GENERATION_NUMBER_USED_AGAIN("P2", RecoveryScenario.class, founding("taken >= generation.number()", "false")),
+    SEEDED_NODE_ANSWERS_POLLS(
+            "P2",
+            RecoveryScenario.class,
+            new Edit("coordinator.node.Replication", "&& started.generation() == caughtUpIn", "")),
+    REJOINED_NODE_ANSWERS_POLLS_AT_ONCE(
+            "P2", RecoveryScenario.class, new Edit("coordinator.raft.Consensus", "&& !awaited.isAfter(applied)", "")),
+    NEWEST_BY_TERM_ALONE(
+            "P2",
+            RecoveryScenario.class,
+            new Edit(
+                    "coordinator.raft.LogPosition",
+                    "comparingInt(LogPosition::generation)",
+                    "comparingInt(LogPosition::term)"));
 
     private final String promise;
     private final Class<? extends LongFunction<Optional<String>>> run;

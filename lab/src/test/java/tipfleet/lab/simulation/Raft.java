@@ -72,7 +72,9 @@ abstract class Raft {
     /** Brings the settled log into line with the state, which after a restore may have less. */
     void followSettled() {
         Chain chain = state.chain();
-        settledLog.subList((int) Math.min(chain.settledCount(), settledLog.size()), settledLog.size()).clear();
+        settledLog
+                .subList((int) Math.min(chain.settledCount(), settledLog.size()), settledLog.size())
+                .clear();
         chain.recentSettled().stream()
                 .filter(entry -> entry.sequence() == settledLog.size())
                 .forEachOrdered(settledLog::add);

@@ -80,7 +80,8 @@ final class RealNode extends CoordinatorHost implements Replication.Listener {
     @Override
     Runnable isolate() {
         List<String> others = member().group().peers();
-        return network.cut((from, to) -> (from.equals(name) && others.contains(to)) || (to.equals(name) && others.contains(from)));
+        return network.cut(
+                (from, to) -> (from.equals(name) && others.contains(to)) || (to.equals(name) && others.contains(from)));
     }
 
     @Override

@@ -44,17 +44,19 @@ final class RealRaft extends Raft {
     RealRaft(World world) {
         this.world = world;
         this.scheduler = world.scheduler;
-        records = new SimulatedArchive((task, delay) -> scheduler.after(delay, task), new Random(scheduler.random.nextLong())) {
-            @Override
-            protected boolean isAway() {
-                return world.archive.isAway();
-            }
+        records =
+                new SimulatedArchive(
+                        (task, delay) -> scheduler.after(delay, task), new Random(scheduler.random.nextLong())) {
+                    @Override
+                    protected boolean isAway() {
+                        return world.archive.isAway();
+                    }
 
-            @Override
-            protected long longestCallNanos() {
-                return (long) (world.archive.slowestMillis * MILLISECOND);
-            }
-        };
+                    @Override
+                    protected long longestCallNanos() {
+                        return (long) (world.archive.slowestMillis * MILLISECOND);
+                    }
+                };
         for (int i = 0; i < world.setup.coordinators(); i++) {
             disks.add(formatted());
         }

@@ -11,7 +11,11 @@ import tipfleet.protocol.Timing;
  */
 final class RecoveryScenario implements Trial {
     /** Every trial that runs the real log. */
-    static final List<Trial> TRIALS = List.of(new RecoveryScenario(), new MissedByTheArchive(), new RestoreTrial.OnRealRaft(), new QuorumTrial.OnRealRaft());
+    static final List<Trial> TRIALS = List.of(
+            new RecoveryScenario(),
+            new MissedByTheArchive(),
+            new RestoreTrial.OnRealRaft(),
+            new QuorumTrial.OnRealRaft());
 
     @Override
     public Optional<String> apply(long seed) {
@@ -36,7 +40,9 @@ final class RecoveryScenario implements Trial {
                         if (scheduler.chance(0.5)) {
                             scheduler.after(scheduler.millis(0, 900), faults.kill(raft.nodes.get(i)));
                             if (disksFail && scheduler.chance(0.7)) {
-                                raft.disks.get(i).content = scheduler.chance(0.2) ? new byte[0] : scheduler.pick(backups).get(i);
+                                raft.disks.get(i).content = scheduler.chance(0.2)
+                                        ? new byte[0]
+                                        : scheduler.pick(backups).get(i);
                             }
                         }
                     }

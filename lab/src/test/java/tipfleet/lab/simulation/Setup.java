@@ -10,7 +10,8 @@ import tipfleet.protocol.replica.ImportPlan;
  * @param queryGapNanos the mean time between queries to one replica, and to one gateway
  * @param realRaft whether the coordinator runs on {@link RealRaft}
  */
-record Setup(int replicas, int coordinators, Policy policy, ImportPlan.Limits limits, long queryGapNanos, boolean realRaft) {
+record Setup(
+        int replicas, int coordinators, Policy policy, ImportPlan.Limits limits, long queryGapNanos, boolean realRaft) {
     /** A fleet with the product's defaults. */
     static Setup of(int replicas) {
         return new Setup(replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND, false);

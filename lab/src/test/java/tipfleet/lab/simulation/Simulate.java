@@ -82,12 +82,15 @@ public final class Simulate {
     @Command(description = "Runs the real log and its recovery under the fleet, with old disks or a failing archive.")
     int recoveries(
             @Parameters(paramLabel = "COUNT", defaultValue = "200") long count,
-            @Option(names = "--replay", paramLabel = "SEED", description = "Print every event of this seed.") Long seed) {
+            @Option(names = "--replay", paramLabel = "SEED", description = "Print every event of this seed.")
+                    Long seed) {
         if (seed != null) {
             RecoveryScenario.run(seed, true);
             return 0;
         }
-        return RecoveryScenario.TRIALS.stream().mapToInt(trial -> report(trial, count)).reduce(0, Math::max);
+        return RecoveryScenario.TRIALS.stream()
+                .mapToInt(trial -> report(trial, count))
+                .reduce(0, Math::max);
     }
 
     private static int report(Trial trial, long count) {

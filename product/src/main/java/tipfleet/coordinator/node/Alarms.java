@@ -40,7 +40,11 @@ final class Alarms {
                         "coordinator_disk",
                         seat + " cannot write its log, and takes no part until it can: " + status.diskTrouble()));
             } else if (member.slowMembers().contains(seat)) {
-                alarms.add(new Alarm("coordinator_slow", seat + " takes far longer to answer than the other nodes, so it is kept from leading; check its link"));
+                alarms.add(
+                        new Alarm(
+                                "coordinator_slow",
+                                seat
+                                        + " takes far longer to answer than the other nodes, so it is kept from leading; check its link"));
             }
         }
         BlockInfo tooDeep = seen.status().tooDeepFork();

@@ -138,8 +138,10 @@ final class FleetReporter {
                                     seat,
                                     url,
                                     status.role().name().toLowerCase(Locale.ROOT),
-                                    status.generation() == null ? 0 : status.generation().number(),
- status.term(),
+                                    status.generation() == null
+                                            ? 0
+                                            : status.generation().number(),
+                                    status.term(),
                                     status.end().index());
                 })
                 .toList();

@@ -39,7 +39,8 @@ final class PeerWatch {
     }
 
     /** The suitable follower with the quickest disk, among those that have entries of this term. */
-    Optional<String> heir(Generation generation, int term, Predicate<MemberStatus> suitable, List<String> excluded, long nowNanos) {
+    Optional<String> heir(
+            Generation generation, int term, Predicate<MemberStatus> suitable, List<String> excluded, long nowNanos) {
         return recent(nowNanos).entrySet().stream()
                 .filter(peer -> peer.getValue().role() == Role.FOLLOWER
                         && generation.equals(peer.getValue().generation())

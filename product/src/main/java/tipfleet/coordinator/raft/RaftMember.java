@@ -80,7 +80,8 @@ public final class RaftMember {
         this.sender =
                 new PeerSender(group, host.network(), numbers, host.random().nextLong());
         this.roundTrips = new RoundTrips(group);
-        this.lifecycle = new MemberLifecycle(new MemberContext(group, host, listener, states, numbers, sender, peers, roundTrips));
+        this.lifecycle = new MemberLifecycle(
+                new MemberContext(group, host, listener, states, numbers, sender, peers, roundTrips));
     }
 
     public void start() {
@@ -165,9 +166,14 @@ public final class RaftMember {
         if (suspects.isEmpty()) {
             return suspects;
         }
-        Collection<MemberStatus> others = peers.recent(host.pulseThread().nanos()).values();
+        Collection<MemberStatus> others =
+                peers.recent(host.pulseThread().nanos()).values();
         return suspects.stream()
-                .filter(suspect -> 1 + others.stream().filter(other -> other.slowPeers().contains(suspect)).count() >= group.majority())
+                .filter(suspect -> 1
+                                + others.stream()
+                                        .filter(other -> other.slowPeers().contains(suspect))
+                                        .count()
+                        >= group.majority())
                 .toList();
     }
 
@@ -270,7 +276,9 @@ public final class RaftMember {
         }
         Optional<String> heir = peers.heir(
                 running.generation(),
-                running.term(), suitable, roundTrips.slowPeers(),
+                running.term(),
+                suitable,
+                roundTrips.slowPeers(),
                 host.pulseThread().nanos());
         heir.ifPresent(peer -> host.logThread().execute(() -> {
             if (running.handOver(peer)) {

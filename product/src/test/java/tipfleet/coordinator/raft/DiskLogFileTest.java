@@ -47,7 +47,13 @@ class DiskLogFileTest {
                 log.sync();
             },
             log -> log.storeStartNumbers(log.startNumbers().with("c2", 9)),
-            log -> log.copy(new Rejoin.Copy(new Generation(4, 1), 2, LogPosition.START, new LogImage(new Snapshot(new Position(2, 9), STATE), List.of())), "c0"),
+            log -> log.copy(
+                    new Rejoin.Copy(
+                            new Generation(4, 1),
+                            2,
+                            LogPosition.START,
+                            new LogImage(new Snapshot(new Position(2, 9), STATE), List.of())),
+                    "c0"),
             DurableLog::markReplaced);
 
     @Test
@@ -67,7 +73,8 @@ class DiskLogFileTest {
                     }
                 },
                 (root, _) -> assertThat(describe(open(file(root))))
-                        .isIn(afterEachStep.subList(finished.get(), Math.min(finished.get() + 2, afterEachStep.size()))));
+                        .isIn(afterEachStep.subList(
+                                finished.get(), Math.min(finished.get() + 2, afterEachStep.size()))));
     }
 
     private static List<String> statesInMemory() throws IOException {
@@ -85,7 +92,15 @@ class DiskLogFileTest {
 
     private static String describe(DurableLog log) {
         return "%s, term %d, vote %s, %d entries, claim %d, %s, blank %b, replaced %b"
-                .formatted(log.position(), log.term(), log.vote(), log.image().entries().size(), log.claim(), log.startNumbers(), log.isBlank(), log.isReplaced());
+                .formatted(
+                        log.position(),
+                        log.term(),
+                        log.vote(),
+                        log.image().entries().size(),
+                        log.claim(),
+                        log.startNumbers(),
+                        log.isBlank(),
+                        log.isReplaced());
     }
 
     private static LogFile file(Path root) {
