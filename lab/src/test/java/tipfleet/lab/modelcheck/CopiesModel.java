@@ -54,7 +54,7 @@ record CopiesModel(Flaw flaw, int stored, int counted, int lost, int forks, int 
                 boolean archived = (counted & copy(ARCHIVE, block)) != 0;
                 boolean dead = !onBranch && block >= chosen;
                 boolean settled = flaw == Flaw.FEED_DELETES_SETTLED && holder == FEED && block < chosen - 1;
-                if (holder != ARCHIVE && (archived && block < chosen || dead || settled)) {
+                if (holder != ARCHIVE && ((archived && block < chosen) || dead || settled)) {
                     next.accept(name + " deletes block " + block, with(stored & ~copy, counted, lost));
                 }
             }
@@ -62,7 +62,7 @@ record CopiesModel(Flaw flaw, int stored, int counted, int lost, int forks, int 
                 int own = copy(holder, 0) | copy(holder, 1);
                 next.accept(
                         name + " loses its disk",
-                        with(stored & ~own, counted, lost | stored & own & (counted | chosenCopies())));
+                        with(stored & ~own, counted, lost | (stored & own & (counted | chosenCopies()))));
                 int forgotten = flaw == Flaw.COUNT_THE_202 && holder == FEED ? 0 : own;
                 next.accept(
                         "the leader finds " + name + " gone",
@@ -115,14 +115,14 @@ record CopiesModel(Flaw flaw, int stored, int counted, int lost, int forks, int 
     }
 
     private int chosenCopies() {
-        return (1 << chosen * NAMES.length) - 1;
+        return (1 << (chosen * NAMES.length)) - 1;
     }
 
     private static int copy(int holder, int block) {
-        return 1 << block * NAMES.length + holder;
+        return 1 << (block * NAMES.length + holder);
     }
 
     private static int everywhere(int block) {
-        return (1 << NAMES.length) - 1 << block * NAMES.length;
+        return ((1 << NAMES.length) - 1) << (block * NAMES.length);
     }
 }

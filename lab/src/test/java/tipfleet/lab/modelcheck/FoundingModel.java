@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * unlimited. A PUT may land at any time, also after its writer has died. An election, an append with its answer, and a
  * rejoin are one step each. There are no clocks. A tip is the set of blocks in its history, one bit for each.
  */
+@SuppressWarnings("EnumOrdinal") // Fingerprints live only as long as one search.
 final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneable {
     /** What may go wrong, and which served tips must then never be lost. */
     enum Faults {
@@ -256,7 +257,7 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         }
         for (int g = 1; g < generations.size(); g++) {
             Generation founded = generations.get(g);
-            boolean named = node.isStoppedFor(g) || has(Flaw.NO_NONCE) && node.disk.claim() < founded.number();
+            boolean named = node.isStoppedFor(g) || (has(Flaw.NO_NONCE) && node.disk.claim() < founded.number());
             if (named && !founded.seed().equals(Log.EMPTY)) {
                 FoundingModel s = copy();
                 s.run(i, g, 0, founded.seed());
@@ -293,9 +294,10 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
         // Two rounds that show the same nonces prove that all were stopped for this founder at one moment.
         int stillStopped = has(Flaw.NO_SECOND_ROUND) ? answers : count(node -> node.isStoppedFor(g));
         boolean outbid = archive.generation() >= claim.number()
-                || generations.stream()
-                        .anyMatch(
-                                other -> other != claim && other.claimInArchive() && other.number() >= claim.number());
+                || IntStream.range(0, generations.size())
+                        .filter(id -> id != g)
+                        .mapToObj(generations::get)
+                        .anyMatch(other -> other.claimInArchive() && other.number() >= claim.number());
         boolean mayList = mayGoOnWithArchive(setup.faults() == Faults.MINORITY_OLD_ALL_ANSWER ? stillStopped : answers);
         for (Log offer : replicaOffers()) {
             Log heard = founder.newest.withChain(offer);
@@ -509,7 +511,7 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
 
     /** A record that no listing would ever pick counts as landed. */
     private boolean isNeedless(Log put) {
-        return !has(Flaw.ONE_KEY_OVERWRITTEN) && newer(archive, put) == archive;
+        return !has(Flaw.ONE_KEY_OVERWRITTEN) && newer(archive, put).equals(archive);
     }
 
     private boolean owesAll() {
@@ -537,7 +539,8 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
     }
 
     private Node edit(int i) {
-        return nodes[i] = nodes[i].copy();
+        nodes[i] = nodes[i].copy();
+        return nodes[i];
     }
 
     private void set(int g, Generation generation) {
@@ -602,10 +605,10 @@ final class FoundingModel implements StateExplorer.State<FoundingModel>, Cloneab
             for (Log offer : replicaOffers()) {
                 Log heard = newest.withChain(offer);
                 int answers = Integer.bitCount(group);
-                if (mayGoOnWithoutArchive(answers, logs) && !contains(heard.chosen(), owed)
-                        || mayGoOnWithArchive(answers)
+                if ((mayGoOnWithoutArchive(answers, logs) && !contains(heard.chosen(), owed))
+                        || (mayGoOnWithArchive(answers)
                                 && !contains(
-                                        newer(newest, archive).withChain(offer).chosen(), owed)) {
+                                        newer(newest, archive).withChain(offer).chosen(), owed))) {
                     return Optional.of("a founding by " + names(group) + " would lose " + tip(owed));
                 }
             }

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
  * may have begun just before the first of them. So every node replies in every state, which covers any number of fronts
  * and polls, and replies that are lost or late. P5 is broken if any founding could lose an owed tip.
  */
+@SuppressWarnings("EnumOrdinal") // Fingerprints live only as long as one search.
 final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryModel>, Cloneable {
     /** How a leader moves the tip: the first is the rule, and the others are unsafe. Where it waits for a record, it may also time out. */
     enum Order {
@@ -191,7 +192,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         }
 
         int leaderBit() {
-            return 1 << 4 * generation + term;
+            return 1 << (4 * generation + term);
         }
 
         long fingerprint(int possibleReplies, int owedAlready) {
@@ -313,7 +314,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         int number = node.runs()
                 ? generations.get(node.generation).number()
                 : node.disk.log().generation();
-        return bit(named(node)) << 8 * (number - 1);
+        return bit(named(node)) << (8 * (number - 1));
     }
 
     /**
@@ -323,11 +324,11 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     private boolean isOwedIfProved(Node node, int tip) {
         Generation own = generations.get(node.generation);
         return owesAll()
-                || node.runs()
+                || (node.runs()
                         && ((own.recorded() & bit(tip)) != 0
-                                || replicaAnswers()
+                                || (replicaAnswers()
                                         && replica.generation() == own.number()
-                                        && contains(replica.chosen(), tip));
+                                        && contains(replica.chosen(), tip))));
     }
 
     /**
@@ -341,7 +342,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         boolean mayHear = node.role != Role.LEADER || node.progress == Progress.SETTLED;
         for (int tip = 1; node.runs() && node.awaited == 0 && tip < 2 << blocks; tip += 2) {
             boolean started = (generations.get(node.generation).starts() & bit(tip)) != 0;
-            if (started && !contains(node.applied, tip) && (anyStart || mayHear && contains(stored, tip))) {
+            if (started && !contains(node.applied, tip) && (anyStart || (mayHear && contains(stored, tip)))) {
                 PolledRecoveryModel s = copy();
                 s.edit(i).applied = tip;
                 next.accept(name(i) + " applies the start of " + tip(tip), s);
@@ -366,7 +367,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             next.accept(name(i) + "'s disk is backed up", s);
         }
         if (anyOld() || count(other -> other.wentBack || other == node) < majority()) {
-            for (Disk disk : node.backup == Disk.FIRST
+            for (Disk disk : node.backup.equals(Disk.FIRST)
                     ? List.of(Disk.FIRST, new Disk(0, Log.EMPTY))
                     : List.of(Disk.FIRST, node.backup, new Disk(0, Log.EMPTY))) {
                 PolledRecoveryModel s = copy();
@@ -397,14 +398,15 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             }
             // Asking again lets the other nodes' answers be older than the log, as well as newer.
             Copy held = nodes[i].copy;
-            boolean again = held != Copy.NONE && held.generation() == leader.generation && held.term() <= leader.term;
-            if (bounds.slowRejoins() && (again || count(node -> node.copy != Copy.NONE) == 0)) {
+            boolean again =
+                    !held.equals(Copy.NONE) && held.generation() == leader.generation && held.term() <= leader.term;
+            if (bounds.slowRejoins() && (again || count(node -> !node.copy.equals(Copy.NONE)) == 0)) {
                 PolledRecoveryModel s = copy();
                 s.edit(i).copy = copy;
                 next.accept(name(i) + " asks to rejoin, and " + name(j) + " sends its log", s);
             }
         }
-        if (nodes[i].copy != Copy.NONE && count(peer -> peer.vouched) >= majority()) {
+        if (!nodes[i].copy.equals(Copy.NONE) && count(peer -> peer.vouched) >= majority()) {
             PolledRecoveryModel s = copy();
             s.rejoinWith(i, nodes[i].copy);
             next.accept(name(i) + " rejoins on the answers that it has gathered", s);
@@ -415,12 +417,12 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     private void vouch() {
         Copy asked = Copy.NONE;
         for (Node node : nodes) {
-            asked = node.copy == Copy.NONE ? asked : node.copy;
+            asked = node.copy.equals(Copy.NONE) ? asked : node.copy;
         }
         for (int i = 0; i < nodes.length; i++) {
             Node peer = nodes[i];
-            boolean vouched = asked != Copy.NONE
-                    && peer.copy == Copy.NONE
+            boolean vouched = !asked.equals(Copy.NONE)
+                    && peer.copy.equals(Copy.NONE)
                     && (peer.vouched || peer.follows(asked.generation(), asked.term()));
             if (vouched != peer.vouched) {
                 edit(i).vouched = vouched;
@@ -448,8 +450,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         Node node = nodes[i];
         for (int g = 1; g < generations.size(); g++) {
             Generation founded = generations.get(g);
-            boolean named = node.isStoppedFor(g) || has(Flaw.NO_NONCE) && node.disk.claim() < founded.number();
-            if (named && founded.seed() != Log.EMPTY) {
+            boolean named = node.isStoppedFor(g) || (has(Flaw.NO_NONCE) && node.disk.claim() < founded.number());
+            if (named && !founded.seed().equals(Log.EMPTY)) {
                 PolledRecoveryModel s = copy();
                 s.join(i, g);
                 next.accept(name(i) + " joins generation " + founded.number(), s);
@@ -481,9 +483,10 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         int answers = count(node -> (node.answered >> g & 1) != 0);
         int stillStopped = count(node -> node.isStoppedFor(g));
         boolean outbid = archive.generation() >= claim.number()
-                || generations.stream()
-                        .anyMatch(
-                                other -> other != claim && other.claimInArchive() && other.number() >= claim.number());
+                || IntStream.range(0, generations.size())
+                        .filter(id -> id != g)
+                        .mapToObj(generations::get)
+                        .anyMatch(other -> other.claimInArchive() && other.number() >= claim.number());
         for (Log offer : replicaOffers()) {
             Log heard = founder.pending.withChain(offer);
             if (mayGoOnWithoutArchive(stillStopped, answers - founder.emptyAnswers)) {
@@ -510,13 +513,13 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         node.answered |= 1 << generation;
         Node gatherer = edit(founder);
         gatherer.pending = gatherer.pending.newer(node.disk.log());
-        gatherer.emptyAnswers += first && node.disk.log() == Log.EMPTY ? 1 : 0;
+        gatherer.emptyAnswers += first && node.disk.log().equals(Log.EMPTY) ? 1 : 0;
     }
 
     private void seed(int i, Log newest, String how, BiConsumer<String, PolledRecoveryModel> next) {
         int g = nodes[i].generation;
         Generation claim = generations.get(g);
-        if (newest == Log.EMPTY || newest.generation() >= claim.number()) {
+        if (newest.equals(Log.EMPTY) || newest.generation() >= claim.number()) {
             return;
         }
         Log seed = new Log(newest.generation(), newest.term(), newest.index(), newest.chosen(), 0, false);
@@ -605,7 +608,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                 next.accept(name(j) + " stores " + name(i) + "'s log" + (commits ? ", which commits" : ""), s);
             }
         }
-        if (replicaAnswers() && leader.progress != Progress.APPENDED && replica.newer(log) != replica) {
+        if (replicaAnswers()
+                && leader.progress != Progress.APPENDED
+                && !replica.newer(log).equals(replica)) {
             PolledRecoveryModel s = copy();
             s.replica = log;
             next.accept("the replica stores " + name(i) + "'s chain, up to " + tip(log.chosen()), s);
@@ -691,7 +696,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                 // A new generation first starts its seed's tip.
                 int tip = log.started() == 0 ? log.chosen() : successor;
                 PolledRecoveryModel s = copy();
-                if (leader.pending != Log.EMPTY) {
+                if (!leader.pending.equals(Log.EMPTY)) {
                     boolean recorded = !putsInFlight.contains(leader.pending);
                     s.append(i, log.then(leader.pending.chosen(), leader.pending.chosen(), recorded && !owesAll()));
                     next.accept(
@@ -814,15 +819,15 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             for (int i = 0; i < nodes.length; i++) {
                 Log log = (group >> i & 1) != 0 ? nodes[i].disk.log() : Log.EMPTY;
                 newest = newest.newer(log);
-                logs += log == Log.EMPTY ? 0 : 1;
+                logs += log.equals(Log.EMPTY) ? 0 : 1;
             }
             for (Log offer : replicaOffers()) {
                 Log heard = newest.withChain(offer);
                 int answers = Integer.bitCount(group);
-                if (mayGoOnWithoutArchive(answers, logs) && !contains(heard.chosen(), owed)
-                        || mayGoOnWithArchive(answers)
+                if ((mayGoOnWithoutArchive(answers, logs) && !contains(heard.chosen(), owed))
+                        || (mayGoOnWithArchive(answers)
                                 && !contains(
-                                        newest.newer(archive).withChain(offer).chosen(), owed)) {
+                                        newest.newer(archive).withChain(offer).chosen(), owed))) {
                     return Optional.of("a founding by " + names(group) + " would lose " + tip(owed));
                 }
             }
@@ -840,8 +845,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             int id = i;
             Generation g = generations.get(i);
             boolean open = has(Flaw.NO_NONCE) || count(node -> node.isStoppedFor(id)) > 0;
-            boolean live = open || count(n -> n.runsIn(id) || n.copy != Copy.NONE && n.copy.generation() == id) > 0;
-            possibleReplies |= live ? 0xff << 8 * (g.number() - 1) : 0;
+            boolean live =
+                    open || count(n -> n.runsIn(id) || (!n.copy.equals(Copy.NONE) && n.copy.generation() == id)) > 0;
+            possibleReplies |= live ? 0xff << (8 * (g.number() - 1)) : 0;
             hash = StateExplorer.mix(
                     hash,
                     open ? g.seed().bits() : 0,
@@ -886,7 +892,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     }
 
     private Node edit(int i) {
-        return nodes[i] = nodes[i].copy();
+        nodes[i] = nodes[i].copy();
+        return nodes[i];
     }
 
     private void set(int g, Generation generation) {

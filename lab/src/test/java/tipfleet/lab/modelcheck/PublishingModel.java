@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param byOrder the registered blocks, oldest order first
  * @param heads those that have been the head
  */
+@SuppressWarnings("EnumOrdinal") // Fingerprints live only as long as one search.
 record PublishingModel(Flaw flaw, List<Block> byOrder, Set<Block> heads, Block head, Block tip, String broken)
         implements StateExplorer.State<PublishingModel> {
     enum Flaw {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * it is replaced. Only the numbers of the name B are kept, and nodes learn them from fewer messages than the rule
  * says. Both allow more runs, since a number only ever makes a node or a front refuse something.
  */
+@SuppressWarnings("EnumOrdinal") // Fingerprints live only as long as one search.
 final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     enum Records {
         /** It has no record and no claim, so every served tip must survive on the nodes. */
@@ -102,7 +103,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         LEADER
     }
 
-    private static final class Process implements Cloneable {
+    private static final class NodeProcess implements Cloneable {
         // On its disk.
         Log log = Log.FIRST;
         int claim = 1;
@@ -140,13 +141,13 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
             return role.compareTo(Role.WAITING) >= 0;
         }
 
-        boolean follows(Process leader) {
+        boolean follows(NodeProcess leader) {
             return runs() && generation == leader.generation && term <= leader.term;
         }
 
         /** The twins are told apart by their numbers alone. Some fields matter to nothing but a founding. */
         long fingerprint(boolean twin, int newerTwin, boolean foundings) {
-            int listeners = newerTwin == B ? told : told & ~3 | told >> 1 & 1 | told << 1 & 2;
+            int listeners = newerTwin == B ? told : (told & ~3) | (told >> 1 & 1) | (told << 1 & 2);
             int standing = foundings ? (newcomer ? 2 : 0) | (replaced ? 1 : 0) : 0;
             long small = (long) listeners << 32
                     | (twin ? 1 << 28 : 0)
@@ -161,9 +162,9 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
             return StateExplorer.mix(small, logs, said, saidStale);
         }
 
-        Process copy() {
+        NodeProcess copy() {
             try {
-                return (Process) clone();
+                return (NodeProcess) clone();
             } catch (CloneNotSupportedException e) {
                 throw new AssertionError(e);
             }
@@ -181,7 +182,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     private final int second;
 
     private final int[] majorities;
-    private Process[] all;
+    private NodeProcess[] all;
     private boolean begun;
     private List<Log> committed = List.of(Log.FIRST);
     private Log newest = Log.FIRST;
@@ -199,8 +200,8 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         bounds = setup.bounds();
         second = bounds.nodes();
         restartsLeft = bounds.restarts();
-        all = new Process[second + 1];
-        Arrays.setAll(all, _ -> new Process());
+        all = new NodeProcess[second + 1];
+        Arrays.setAll(all, _ -> new NodeProcess());
         erase(second, Role.UNBORN);
         majorities = IntStream.range(0, 1 << all.length)
                 .filter(group -> Integer.bitCount(group) == majority() && !(in(group, B) && in(group, second)))
@@ -265,7 +266,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
      * answer, it is just like a founding after a restart, with the silent nodes dead. No rule can refuse only one.
      */
     private boolean isAssumedAway(int newcomer) {
-        Process twin = all[twinOf(newcomer)];
+        NodeProcess twin = all[twinOf(newcomer)];
         return newcomer != 0 && twin.alive() && !twin.replaced && !has(Flaw.ANY_FOUNDING);
     }
 
@@ -299,7 +300,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         return better ? withNumber(replies, reply, all[i].number) : replies;
     }
 
-    private boolean proves(ToLongFunction<Process> replies, int reply) {
+    private boolean proves(ToLongFunction<NodeProcess> replies, int reply) {
         IntUnaryOperator number = i -> numberIn(replies.applyAsLong(all[i]), reply);
         for (int group : majorities) {
             int twin = in(group, B) ? number.applyAsInt(B) : in(group, second) ? number.applyAsInt(second) : 0;
@@ -335,7 +336,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         }
     }
 
-    private static boolean holds(Process process, Log entry) {
+    private static boolean holds(NodeProcess process, Log entry) {
         return process.runs()
                 && process.generation == entry.generation()
                 && process.log.position() >= entry.position()
@@ -347,7 +348,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     private void startTwin(BiConsumer<String, TwinsModel> next) {
         start(second, "B' starts on an empty disk", next);
         TwinsModel s = copy();
-        Process twin = s.edit(second);
+        NodeProcess twin = s.edit(second);
         twin.log = all[B].log;
         twin.claim = all[B].claim;
         twin.number = all[B].number;
@@ -389,7 +390,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
                 int place = number;
                 TwinsModel s = copy();
                 s.renumber(other -> other >= place ? other + 1 : other);
-                Process started = s.stop(i);
+                NodeProcess started = s.stop(i);
                 started.number = place;
                 started.newcomer = true;
                 started.replaced = false;
@@ -413,7 +414,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
                 next.accept(name(j) + " answers " + name(i) + (all[j].role == Role.LEADER ? " with its log" : ""), s);
             }
         }
-        if (heard.log() != Log.EMPTY
+        if (!heard.log().equals(Log.EMPTY)
                 && namesThatTold(rejoinBit(i)) >= majority()
                 && (has(Flaw.UNCHECKED_REJOIN) || fits(heard.twin(), all[i].number))) {
             TwinsModel s = copy();
@@ -423,7 +424,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private void answerRejoin(int j, int i) {
-        Process peer = all[j];
+        NodeProcess peer = all[j];
         if (all[i].heard.generation() != peer.generation) {
             stop(i);
         }
@@ -442,7 +443,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
 
     private void rejoinAtOnce(int i, BiConsumer<String, TwinsModel> next) {
         for (int j = 0; j < all.length; j++) {
-            Process leader = all[j];
+            NodeProcess leader = all[j];
             for (int group : majorities) {
                 if (leader.role == Role.LEADER
                         && in(group, j)
@@ -458,7 +459,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private void rejoinWith(int i, Log log) {
-        Process process = run(i, log.generation(), log.term(), log);
+        NodeProcess process = run(i, log.generation(), log.term(), log);
         process.awaited = log.position();
         if (isTwin(i) && all[twinOf(i)].alive() && all[twinOf(i)].number < process.number) {
             edit(twinOf(i)).replaced = true;
@@ -466,7 +467,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private boolean isRejoining(int i) {
-        return all[i].role == Role.WAITING && all[i].heard != Heard.NOTHING;
+        return all[i].role == Role.WAITING && !all[i].heard.equals(Heard.NOTHING);
     }
 
     // Foundings.
@@ -481,7 +482,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private void answerClaim(int j, int founder, int generation) {
-        Process peer = stop(j);
+        NodeProcess peer = stop(j);
         peer.role = Role.STOPPED;
         peer.generation = peer.claim = generation;
         peer.told |= claimBit(generation);
@@ -496,7 +497,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private void found(int i, BiConsumer<String, TwinsModel> next) {
-        Process founder = all[i];
+        NodeProcess founder = all[i];
         int generation = founder.generation;
         Heard heard = founder.heard;
         for (int j = 0; j < all.length; j++) {
@@ -517,7 +518,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
             s.archivedClaim = setup.records() == Records.HAS_TIPS ? generation : 0;
             // A node that joins late only takes its later steps late. One that never joins has stopped waiting.
             for (int j = 0; j < all.length; j++) {
-                if (j == i || all[j].role == Role.STOPPED && all[j].generation == generation) {
+                if (j == i || (all[j].role == Role.STOPPED && all[j].generation == generation)) {
                     s.run(j, generation, 0, seed);
                     s.learn(j, founder.number);
                 }
@@ -533,7 +534,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     // Raft.
 
     private void elect(int i, BiConsumer<String, TwinsModel> next) {
-        Process candidate = all[i];
+        NodeProcess candidate = all[i];
         for (int group : majorities) {
             if (!in(group, i)
                     || !every(
@@ -565,7 +566,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
 
     /** An acknowledgement that the leader has taken stays counted, as in MicroRaft, whatever it learns later. */
     private void lead(int i, BiConsumer<String, TwinsModel> next) {
-        Process leader = all[i];
+        NodeProcess leader = all[i];
         if (leader.role != Role.LEADER) {
             return;
         }
@@ -573,7 +574,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         boolean open = !committed.contains(log);
         for (int j = 0; j < all.length; j++) {
             boolean heeded = has(Flaw.UNCHECKED_RAFT) || counts(1 << i | 1 << j);
-            boolean stores = heeded || has(Flaw.RAFT_CARRIES_NO_TABLE) && isTwin(j);
+            boolean stores = heeded || (has(Flaw.RAFT_CARRIES_NO_TABLE) && isTwin(j));
             if (j != i && j != twinOf(i) && all[j].follows(leader) && stores) {
                 TwinsModel s = copy();
                 s.follow(j, leader.term, log).told |= open && heeded ? leaderBit(leader) : 0;
@@ -599,15 +600,15 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     // Changes to one process.
 
     /** Drops all that the process has in memory, but for its number. */
-    private Process stop(int i) {
-        Process before = all[i];
+    private NodeProcess stop(int i) {
+        NodeProcess before = all[i];
         forget(
                 before.role == Role.LEADER
                         ? leaderBit(before)
                         : before.role == Role.FOUNDER
                                 ? claimBit(before.generation)
                                 : isRejoining(i) ? rejoinBit(i) : 0);
-        Process process = edit(i);
+        NodeProcess process = edit(i);
         process.role = Role.WAITING;
         process.generation = process.term = process.applied = process.awaited = 0;
         process.heard = Heard.NOTHING;
@@ -615,23 +616,23 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private void erase(int i, Role role) {
-        Process process = stop(i);
+        NodeProcess process = stop(i);
         process.role = role;
         process.log = Log.EMPTY;
         process.claim = process.number = 0;
         process.newcomer = process.replaced = false;
     }
 
-    private Process run(int i, int generation, int term, Log log) {
-        Process process = stop(i);
+    private NodeProcess run(int i, int generation, int term, Log log) {
+        NodeProcess process = stop(i);
         process.generation = generation;
         process.claim = Math.max(process.claim, generation);
         return follow(i, term, log);
     }
 
-    private Process follow(int i, int term, Log log) {
+    private NodeProcess follow(int i, int term, Log log) {
         forget(all[i].role == Role.LEADER ? leaderBit(all[i]) : 0);
-        Process process = edit(i);
+        NodeProcess process = edit(i);
         process.role = Role.FOLLOWER;
         process.term = term;
         process.log = log;
@@ -655,7 +656,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     /** Drops what can no longer matter. Numbers in use become 2, 4, 6, and all that lie between two of them one. */
     private void tidy() {
         int live = 0;
-        for (Process process : all) {
+        for (NodeProcess process : all) {
             live |= 1 << process.generation | 1 << process.heard.generation();
         }
         long possible = 0;
@@ -667,7 +668,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
             }
         }
         for (int i = 0; i < all.length; i++) {
-            if ((all[i].said & ~unowed | all[i].saidStale & ~possible) != 0) {
+            if (((all[i].said & ~unowed) | (all[i].saidStale & ~possible)) != 0) {
                 edit(i).said &= unowed;
                 all[i].saidStale &= possible;
             }
@@ -694,13 +695,13 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     private void renumber(IntUnaryOperator change) {
         IntUnaryOperator map = number -> number == 0 ? 0 : change.applyAsInt(number);
         for (int i = 0; i < all.length; i++) {
-            Process old = all[i];
+            NodeProcess old = all[i];
             int number = map.applyAsInt(old.number);
             int twin = map.applyAsInt(old.heard.twin());
             long said = renumbered(old.said, map);
             long saidStale = renumbered(old.saidStale, map);
             if (number != old.number || twin != old.heard.twin() || said != old.said || saidStale != old.saidStale) {
-                Process process = edit(i);
+                NodeProcess process = edit(i);
                 process.number = number;
                 process.said = said;
                 process.saidStale = saidStale;
@@ -711,7 +712,7 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private static long renumbered(long replies, IntUnaryOperator map) {
-        for (int reply = 0; replies >>> NUMBER_BITS * reply != 0; reply++) {
+        for (int reply = 0; replies >>> (NUMBER_BITS * reply) != 0; reply++) {
             replies = withNumber(replies, reply, map.applyAsInt(numberIn(replies, reply)));
         }
         return replies;
@@ -766,8 +767,8 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         return 4 << generation;
     }
 
-    private static int leaderBit(Process leader) {
-        return 4 << 4 * leader.generation + leader.term;
+    private static int leaderBit(NodeProcess leader) {
+        return 4 << (4 * leader.generation + leader.term);
     }
 
     private int namesThatTold(int bit) {
@@ -784,11 +785,11 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
     }
 
     private static int numberIn(long replies, int reply) {
-        return (int) (replies >>> NUMBER_BITS * reply) & TOP_NUMBER;
+        return (int) (replies >>> (NUMBER_BITS * reply)) & TOP_NUMBER;
     }
 
     private static long withNumber(long replies, int reply, int number) {
-        return replies & ~((long) TOP_NUMBER << NUMBER_BITS * reply) | (long) number << NUMBER_BITS * reply;
+        return (replies & ~((long) TOP_NUMBER << (NUMBER_BITS * reply))) | (long) number << (NUMBER_BITS * reply);
     }
 
     private int highestNumber(int group) {
@@ -826,8 +827,9 @@ final class TwinsModel implements StateExplorer.State<TwinsModel>, Cloneable {
         return true;
     }
 
-    private Process edit(int i) {
-        return all[i] = all[i].copy();
+    private NodeProcess edit(int i) {
+        all[i] = all[i].copy();
+        return all[i];
     }
 
     private TwinsModel copy() {
