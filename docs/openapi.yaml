@@ -305,6 +305,7 @@ paths:
                   head: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
                   tip: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
                   finalHeight: {type: integer, description: No fork replaces a block at or below it.}
+                  stateFrom: {type: integer, description: "The first height at which every account is known, or 0."}
                   blocks:
                     description: The newest final block and every block that is not settled, oldest first.
                     type: array

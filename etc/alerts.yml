@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: The ledger forked below the final height, and the fleet still serves the old branch.
 
+      - alert: TipfleetNotFollowing
+        expr: max(tipfleet_follower_node_usable) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No follower has a node that it can follow, so the fleet serves an ageing tip.
+
       - alert: TipfleetRefusing
         # By job, since a request is counted by its gateway and again by its replica.
         expr: sum by (job, reason) (rate(tipfleet_query_refusals_total[1m])) / on (job) group_left sum by (job) (rate(tipfleet_query_responses_total[1m])) > 0.01

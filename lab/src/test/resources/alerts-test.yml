@@ -15,6 +15,8 @@ tests:
       - {series: 'tipfleet_query_responses_total{instance="r1"}', values: 0+1000x120}
       - {series: 'tipfleet_query_refusals_total{instance="r1",reason="overloaded"}', values: 0+1x120}
       - {series: 'tipfleet_disk_free_bytes{instance="r1"}', values: 1e12-1e3x120}
+      - {series: 'tipfleet_follower_node_usable{instance="f0",node="n1"}', values: 0x120}
+      - {series: 'tipfleet_follower_node_usable{instance="f0",node="n2"}', values: 1x120}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
 
@@ -61,6 +63,7 @@ tests:
       - {series: 'tipfleet_coordinator_voters{instance="c0"}', values: 2x120}
       - {series: 'tipfleet_coordinator_seats{instance="c0"}', values: 3x120}
       - {series: 'tipfleet_fleet_fork_too_deep{instance="c0"}', values: 1x120}
+      - {series: 'tipfleet_follower_node_usable{instance="f0",node="n1"}', values: 0x120}
       - {series: 'tipfleet_query_responses_total{job="tipfleet-replicas",instance="r1"}', values: 0+1000x120}
       - {series: 'tipfleet_query_refusals_total{job="tipfleet-replicas",instance="r1",reason="overloaded"}', values: 0+50x120}
       # Gateways that count the same requests again must not hide it.
@@ -71,4 +74,5 @@ tests:
         exp_samples:
           - {labels: '{alertname="TipfleetQuorumAtRisk"}', value: 1}
           - {labels: '{alertname="TipfleetForkTooDeep"}', value: 1}
+          - {labels: '{alertname="TipfleetNotFollowing"}', value: 1}
           - {labels: '{alertname="TipfleetRefusing",reason="overloaded"}', value: 1}

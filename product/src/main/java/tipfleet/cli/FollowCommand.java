@@ -13,6 +13,9 @@ import tipfleet.ingest.follow.ChainRules;
 import tipfleet.ingest.follow.FollowSettings;
 import tipfleet.ingest.follow.Follower;
 import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiServer;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.SetupException;
 
 @Command(name = "follow", description = "Publish an Ethereum node's blocks to the feed, and follow its forks.")
 final class FollowCommand implements Callable<Integer> {
@@ -20,8 +23,9 @@ final class FollowCommand implements Callable<Integer> {
             names = "--rpc",
             required = true,
             paramLabel = "URL",
-            description = "The node's JSON-RPC URL. It must offer the eth and debug APIs.")
-    private URI rpc;
+            split = ",",
+            description = "The JSON-RPC URLs of nodes with the eth and debug APIs. Any that works is used.")
+    private List<URI> nodes;
 
     @Mixin
     private FeedOptions feed;
@@ -52,6 +56,13 @@ final class FollowCommand implements Callable<Integer> {
     private long startBlock;
 
     @Option(
+            names = "--accounts-per-block",
+            defaultValue = "500000",
+            paramLabel = "N",
+            description = "For an empty fleet: a larger --state is spread over its first blocks, up to 256 of them.")
+    private int accountsPerBlock;
+
+    @Option(
             names = "--poll",
             paramLabel = "TIME",
             defaultValue = "100ms",
@@ -65,13 +76,25 @@ final class FollowCommand implements Callable<Integer> {
             description = "The most calls in one request to the node.")
     private int batchSize;
 
+    @Option(names = "--port", description = "Serve /health/live, /health/ready and /metrics on this port.")
+    private @Nullable Integer port;
+
+    @Option(names = "--host", defaultValue = "127.0.0.1", description = "With --port: the address to listen on.")
+    private String host;
+
     @Override
     public Integer call() throws Exception {
-        URI feedUrl = feed.url();
+        if (port != null && (port < 1 || port > 65_535)) {
+            throw new SetupException("--port must be from 1 to 65535");
+        }
         List<URI> replicas = replica == null ? feed.localReplicas() : List.of(replica);
-        FollowSettings settings = new FollowSettings(rpc, feedUrl, replicas, rules, state, startBlock, poll, batchSize);
+        FollowSettings settings = new FollowSettings(
+                nodes, feed.urls(), replicas, rules, state, startBlock, accountsPerBlock, poll, batchSize);
         try (ApiClient api = new ApiClient(feed.credentials());
                 Follower follower = new Follower(settings, api)) {
+            if (port != null) {
+                follower.monitorOn(ApiServer.bind(new Network(feed.credentials(), host, host), port));
+            }
             follower.run();
         }
         return 0;

@@ -24,6 +24,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A real Ethereum node that mines only when told to. */
@@ -39,6 +40,24 @@ final class Anvil implements AutoCloseable {
 
     /** Every transaction that was sent, on any branch. */
     final List<String> transactions = new ArrayList<>();
+
+    /** By hash, the random transactions whose contract pays someone or logs a token's transfer, unless it reverts. */
+    final Map<String, Payout> payouts = new HashMap<>();
+
+    record Payout(Address payee, boolean inTokens, long value) {
+        JsonNode transfers(JsonNode receipt) {
+            ArrayNode transfers = ScriptedServer.JSON.createArrayNode();
+            transfers
+                    .addObject()
+                    .put("asset", inTokens ? receipt.get("contractAddress").stringValue() : null)
+                    .put(
+                            "from",
+                            receipt.get(inTokens ? "from" : "contractAddress").stringValue())
+                    .put("to", payee.toString())
+                    .put("value", Long.toString(value));
+            return transfers;
+        }
+    }
 
     /** As chains before the London fork need. */
     boolean payByGasPrice;
@@ -154,17 +173,22 @@ final class Anvil implements AutoCloseable {
         Address target = new Address(0, 2, random.nextInt(40));
         Map<String, Object> transaction = new HashMap<>();
         transaction.put("from", senders.get(random.nextInt(senders.size() - 1)));
-        transaction.put("value", Quantity.format(1 + random.nextInt(1_000_000)));
+        int value = 1 + random.nextInt(1_000_000);
+        transaction.put("value", Quantity.format(value));
         // With no recipient, the data runs as a new contract's constructor.
-        switch (random.nextInt(6)) {
+        int kind = random.nextInt(6);
+        switch (kind) {
             case 0 -> transaction.put("to", target.toString());
             case 1 -> transaction.put("data", "0x" + Evm.pay(target));
             case 2 -> transaction.put("data", "0x" + Evm.selfDestruct(target));
-            case 3 -> transaction.put("data", "0x" + Evm.log(target) + Evm.logTransfer(target, transactions.size()));
+            case 3 -> transaction.put("data", "0x" + Evm.log(target) + Evm.logTransfer(target, value));
             case 4 -> transaction.put("data", "0x" + Evm.CREATE_CHILD);
             default -> transaction.put("data", "0x" + Evm.pay(target) + Evm.logTransfer(target, 1) + Evm.REVERT);
         }
         addresses.add(target.toString());
         send(transaction);
+        if (kind != 0 && kind != 4) {
+            payouts.put(transactions.getLast(), new Payout(target, kind == 3, value));
+        }
     }
 }

@@ -36,6 +36,15 @@ final class Evm {
         return "63%08x600052".formatted(amount) + push(payee) + "33" + PUSH_TRANSFER_EVENT + "60206000a3";
     }
 
+    /** A whole contract: a loop that logs transfers to 50 accounts, of amounts that depend on the block's time. */
+    static String logTransfers(int count) {
+        String amountToMemory = "804201600052";
+        String pushPayee = "6032810661100001";
+        String countDownAndRepeat = "6001900380600357";
+        return "61%04x5b".formatted(count) + amountToMemory + pushPayee + "33" + PUSH_TRANSFER_EVENT + "60206000a3"
+                + countDownAndRepeat;
+    }
+
     /** ERC-721's event of the same name. */
     static String logNftTransfer(Address payee) {
         return "6007" + push(payee) + "33" + PUSH_TRANSFER_EVENT + "60006000a4";

@@ -1,6 +1,7 @@
 package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tipfleet.ingest.follow.NodeClient.Call;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.lab.fleet.Child;
@@ -45,7 +45,6 @@ class FollowerIT {
 
     private Anvil anvil;
     private LocalFleet fleet;
-    private NodeClient replica;
     private FeedClient feed;
 
     /** Stands between the follower and the node. */
@@ -57,7 +56,6 @@ class FollowerIT {
         proxy = closeLater(new ScriptedServer(anvil::answer));
         fleet = closeLater(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
                 .with(Role.REPLICA, "--warm-up", "0s", "--drain-time", "0s")));
-        replica = closeLater(new NodeClient(fleet.node("replica-0").url().resolve("/rpc"), 500));
         feed = new FeedClient(
                 closeLater(new ApiClient(fleet.credentials())), fleet.feed().url());
     }
@@ -128,6 +126,9 @@ class FollowerIT {
                     heights.put(
                             result.get("hash").stringValue(),
                             result.get("number").stringValue());
+                    heights.put(
+                            result.get("parentHash").stringValue(),
+                            Quantity.format(Fields.number(result, "number") - 1));
                 }
                 return result;
             };
@@ -186,7 +187,38 @@ class FollowerIT {
 
         follow("--state", whole.toString(), "--start-block", "30");
         awaitTip();
-        assertSameAnswers(stateCalls("latest"));
+        answers().assertSameState("latest");
+    }
+
+    @Test
+    void aLargeStateArrivesInPartsAndNoBalanceIsGivenUntilItIsWhole() throws Exception {
+        proxy.script = (method, params) ->
+                method.equals("web3_clientVersion") ? JSON.valueToTree("Geth") : anvil.answer(method, params);
+        anvil.mine(30, random);
+        ObjectNode dump = anvil.dumpState();
+        Path file = Files.writeString(folder.resolve("state.json"), dump.toString());
+        String eighth = Integer.toString(Math.ceilDiv(dump.get("accounts").size(), 8));
+        Child first = follow("--state", file.toString(), "--start-block", "30", "--accounts-per-block", eighth);
+        anvil.mine(3, random);
+        awaitTip();
+        first.close();
+        long stateFrom = feed.ledger().stateFrom();
+        assertThat(stateFrom).isBetween(35L, 37L);
+
+        try (NodeClient replica = new NodeClient(answers().url().resolve("/rpc"), 1)) {
+            assertThatThrownBy(() -> replica.call("eth_getBalance", Anvil.SENDER, "latest"))
+                    .hasMessageContaining("-32002");
+            anvil.fork(2, 3, random);
+            assertThat(follow().awaitExit(2)).contains("give the same --state");
+            follow("--state", file.toString());
+            anvil.mine(6, random);
+            awaitTip();
+
+            answers().assertSameState("latest");
+            answers().assertSameState(Quantity.format(stateFrom));
+            assertThatThrownBy(() -> replica.call("eth_getBalance", Anvil.SENDER, Quantity.format(stateFrom - 1)))
+                    .hasMessageContaining("-32002");
+        }
     }
 
     @Test
@@ -219,69 +251,15 @@ class FollowerIT {
     }
 
     private void assertFleetCatchesUp() throws Exception {
-        awaitTip();
-        long head = anvil.height();
-        List<Call> calls = new ArrayList<>(stateCalls("latest"));
-        calls.addAll(stateCalls(Quantity.format(Math.max(0, head - random.nextInt(7)))));
-        calls.add(new Call("eth_chainId"));
-        calls.add(new Call("net_version"));
-        for (long height = Math.max(0, head - 7); height <= head + 1; height++) {
-            calls.add(new Call("eth_getBlockByNumber", Quantity.format(height), true));
-            calls.add(new Call("eth_getBlockReceipts", Quantity.format(height)));
-        }
-        calls.add(new Call("eth_getLogs", Map.of("fromBlock", "0x0")));
-        for (String address : anvil.addresses) {
-            String topic = "0x" + "0".repeat(24) + address.substring(2);
-            calls.add(new Call("eth_getLogs", Map.of("fromBlock", "earliest", "topics", List.of(topic))));
-        }
-        for (String hash : anvil.transactions.reversed().stream().limit(30).toList()) {
-            calls.add(new Call("eth_getTransactionByHash", hash));
-            calls.add(new Call("eth_getTransactionReceipt", hash));
-        }
-        assertSameAnswers(calls);
-    }
-
-    /** Asks about every account that the node has or had, also those that only contracts know of. */
-    private List<Call> stateCalls(String block) throws IOException {
-        anvil.addresses.addAll(anvil.dumpState().get("accounts").propertyNames());
-        List<Call> calls = new ArrayList<>();
-        for (String address : anvil.addresses) {
-            calls.add(new Call("eth_getBalance", address, block));
-            calls.add(new Call("eth_getTransactionCount", address, block));
-        }
-        return calls;
-    }
-
-    private void assertSameAnswers(List<Call> calls) throws InterruptedException {
-        List<JsonNode> ours = replica.batch(calls);
-        try (NodeClient node = new NodeClient(anvil.url, 500)) {
-            List<JsonNode> theirs = node.batch(calls);
-            for (int i = 0; i < calls.size(); i++) {
-                assertThat(sizeless(ours.get(i))).as("%s", calls.get(i)).isEqualTo(sizeless(standard(theirs.get(i))));
-            }
-        }
-    }
-
-    /** Drops what anvil adds to the specification: two fields, and a price of blobs where there are none. */
-    private static JsonNode standard(JsonNode answer) {
-        answer.findParents("totalDifficulty").forEach(block -> block.asObject().remove("totalDifficulty"));
-        answer.findParents("cumulativeGasUsed")
-                .forEach(receipt -> receipt.asObject().remove(List.of("blockTimestamp", "blobGasPrice")));
-        return answer;
-    }
-
-    /** Anvil's size of a block is a few bytes less than its encoding. EthereumNodeTest checks ours. */
-    private static JsonNode sizeless(JsonNode answer) {
-        return answer.isObject() ? answer.asObject().without("size") : answer;
+        answers().assertCatchesUp();
     }
 
     private void awaitTip() {
-        await().atMost(Child.PATIENCE)
-                .ignoreExceptionsInstanceOf(NodeException.class)
-                .until(() -> replica.call("eth_getBlockByNumber", "latest", false)
-                        .get("hash")
-                        .stringValue()
-                        .equals(anvil.headHash()));
+        answers().awaitTip();
+    }
+
+    private FleetAnswers answers() {
+        return new FleetAnswers(fleet.node("replica-0").url(), anvil, random);
     }
 
     private Child follow(String... options) throws IOException {

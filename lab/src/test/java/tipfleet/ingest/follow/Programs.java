@@ -1,6 +1,7 @@
 package tipfleet.ingest.follow;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,10 @@ final class Programs {
         return startBeside(fleet, Installation.command("tool", "follow"), arguments);
     }
 
+    static Child status(LocalFleet fleet) throws IOException {
+        return startBeside(fleet, Installation.command("tool", "status"), List.of());
+    }
+
     /** It listens on the fleet's balancer port. */
     static Child gateway(LocalFleet fleet) throws IOException {
         List<String> arguments = List.of("--port=" + fleet.settings().balancerPort());
@@ -36,6 +41,23 @@ final class Programs {
         command.addAll(List.of("--dir", folder.toString()));
         command.addAll(arguments);
         return Child.start(folder, new ProcessBuilder(command));
+    }
+
+    /** Serves its project's API on that port. */
+    static Child ponder(Path folder, URI rpc, int port) throws IOException {
+        ProcessBuilder ponder = new ProcessBuilder(
+                        WALLETS.resolve("node_modules/.bin/ponder")
+                                .toAbsolutePath()
+                                .toString(),
+                        "start",
+                        "--schema=test",
+                        "--hostname=127.0.0.1",
+                        "--port=" + port)
+                .directory(WALLETS.resolve("ponder").toFile());
+        ponder.environment().put("PONDER_TELEMETRY_DISABLED", "true");
+        ponder.environment().put("FLEET_RPC_URL", rpc.toString());
+        ponder.environment().put("DATABASE_FOLDER", folder.resolve("ponder").toString());
+        return Child.start(folder, ponder);
     }
 
     /** The binary for this platform, from its npm package. */

@@ -62,6 +62,7 @@ final class ChainViews {
                 head == null ? null : head.block().header(),
                 tip == null ? null : tip.block().header(),
                 finalHeight(chain),
+                head == null ? 0 : head.finality().stateFrom(),
                 Stream.concat(newestFinal, chain.blocks().stream().map(Registered::block))
                         .map(BlockInfo::header)
                         .toList(),

@@ -4,16 +4,18 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tipfleet.ingest.follow.CallTrace.Echoes;
-import tipfleet.ingest.follow.NodeClient.Call;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 
@@ -48,7 +50,7 @@ final class EthereumNode implements FleetTree.Headers, ChangedAccounts.States {
 
     Status status() throws InterruptedException {
         List<JsonNode> results =
-                client.batch(List.of(new Call("eth_chainId"), new Call("eth_getBlockByNumber", "latest", false)));
+                client.batch(List.of(RpcCall.of("eth_chainId"), RpcCall.of("eth_getBlockByNumber", "latest", false)));
         return new Status(
                 Fields.parse(results.get(0), "chain id", Quantity::parseLong),
                 CheckedBlock.summary(present(results.get(1), "latest")));
@@ -94,22 +96,37 @@ final class EthereumNode implements FleetTree.Headers, ChangedAccounts.States {
             calls = literal;
             changed = new ChangedAccounts(block, calls, diffs).read(this);
         }
-        return finish(block, chain, calls, changed);
+        return block.toBlock(chain.id(), calls, changed);
     }
 
     /** The block with the given accounts, which for a ledger's first block are all that exist. */
     Block read(Hash hash, ChainSpec chain, List<Account> accounts) throws InterruptedException {
         CheckedBlock block = checked(hash, chain);
-        return finish(block, chain, block.calls(trace(block, CALLS), Echoes.IGNORED), accounts);
+        return block.toBlock(chain.id(), block.calls(trace(block, CALLS), Echoes.IGNORED), accounts);
+    }
+
+    /** Some nodes turn a hash into a height and then read by height. Their answers hold only if it still stands. */
+    void requireCanonical(BlockHeader block) throws InterruptedException {
+        if (!header(block.height()).equals(block)) {
+            throw new NodeException("the node abandoned " + block + " while it was being read");
+        }
+    }
+
+    /** The node's safe and finalized heights, as far as they concern a block of its chain at that height. */
+    Finality marksAsOf(long height) throws InterruptedException {
+        Optional<Long> finalized = marked("finalized", height);
+        long least = finalized.orElse(0L);
+        Optional<Long> safe = marked("safe", height).map(mark -> Math.max(mark, least));
+        return new Finality(safe.or(() -> finalized).orElse(null), finalized.orElse(null));
     }
 
     @Override
     public SortedMap<Address, Account> accounts(Collection<Address> addresses, Hash block) throws InterruptedException {
         Map<String, String> at = Map.of("blockHash", block.toString());
-        List<Call> calls = new ArrayList<>();
+        List<RpcCall> calls = new ArrayList<>();
         for (Address address : addresses) {
-            calls.add(new Call("eth_getBalance", address.toString(), at));
-            calls.add(new Call("eth_getTransactionCount", address.toString(), at));
+            calls.add(RpcCall.of("eth_getBalance", address.toString(), at));
+            calls.add(RpcCall.of("eth_getTransactionCount", address.toString(), at));
         }
         var results = client.batch(calls).iterator();
         SortedMap<Address, Account> accounts = new TreeMap<>();
@@ -133,13 +150,9 @@ final class EthereumNode implements FleetTree.Headers, ChangedAccounts.States {
         return new CheckedBlock(block, client.call("eth_getBlockReceipts", hash.toString()), uncles, chain.rules());
     }
 
-    private Block finish(CheckedBlock block, ChainSpec chain, List<CallTrace> calls, List<Account> accounts)
-            throws InterruptedException {
-        // Some nodes turn a hash into a height and then read by height. Their answers hold only if it still stands.
-        if (!header(block.summary().height()).equals(block.summary())) {
-            throw new NodeException("the node abandoned " + block.summary() + " while it was being read");
-        }
-        return block.toBlock(chain.id(), calls, accounts);
+    private Optional<Long> marked(String tag, long limit) throws InterruptedException {
+        return client.callOnce("eth_getBlockByNumber", tag, false)
+                .map(block -> Math.min(limit, CheckedHeader.of(block).height()));
     }
 
     private List<JsonNode> trace(CheckedBlock block, Map<String, Object> tracer) throws InterruptedException {

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
@@ -18,6 +19,9 @@ final class FleetTree {
      * branch than leading a new one. If it does lead one, it is followed once the branch has grown.
      */
     static final int MAX_STEP_DOWN = 6;
+
+    /** Blocks that are further apart are mined on demand, and their spacing says nothing about a node's health. */
+    private static final long LONGEST_INTERVAL_SECONDS = 20;
 
     /** The node's chain. */
     interface Headers {
@@ -33,13 +37,14 @@ final class FleetTree {
 
     record NodeFarBehind() implements Gap {}
 
-    /** The node is on another chain, or forked below the final height. */
-    record Unrelated() implements Gap {}
+    /** The node is on another chain, or forked below the final height. Its block {@code lowest} hangs from nothing. */
+    record Unrelated(BlockHeader lowest) implements Gap {}
 
     private final Set<Hash> blocks = new HashSet<>();
     private final BlockHeader head;
     private final long lowest;
     private final long highest;
+    private final long blockIntervalSeconds;
 
     FleetTree(BlockHeader head, List<BlockHeader> known) {
         this.head = head;
@@ -47,6 +52,22 @@ final class FleetTree {
         var heights = known.stream().mapToLong(BlockHeader::height).summaryStatistics();
         lowest = heights.getMin();
         highest = heights.getMax();
+        var times = known.stream().mapToLong(BlockHeader::time).sorted().toArray();
+        var steps = IntStream.range(1, times.length)
+                .mapToLong(i -> times[i] - times[i - 1])
+                .sorted()
+                .toArray();
+        blockIntervalSeconds =
+                Math.clamp(steps.length == 0 ? 0 : steps[(steps.length - 1) / 2], 1, LONGEST_INTERVAL_SECONDS);
+    }
+
+    BlockHeader head() {
+        return head;
+    }
+
+    /** The median, since a first block's time may be anything. */
+    long blockIntervalSeconds() {
+        return blockIntervalSeconds;
     }
 
     /** Walks down by parent hash, never by height, so the result is one branch even if the node forks meanwhile. */
@@ -62,7 +83,7 @@ final class FleetTree {
                 break;
             }
             if (block.height() <= lowest + 1) {
-                return nodeHead.height() < lowest ? new NodeFarBehind() : new Unrelated();
+                return nodeHead.height() < lowest ? new NodeFarBehind() : new Unrelated(block);
             }
             BlockHeader parent = node.header(block.parent());
             if (parent.height() != block.height() - 1) {

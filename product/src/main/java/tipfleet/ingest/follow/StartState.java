@@ -1,73 +1,158 @@
 package tipfleet.ingest.follow;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tipfleet.ingest.follow.NodeClient.UnknownMethodException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.ingest.follow.EthereumNode.ChainSpec;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.os.SetupException;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Every account that exists after a ledger's first block. The fleet answers zero for an account that it was never
- * told of, so the list must be provably whole, or the follower does not start.
+ * told of, so the list must be provably whole, or the follower does not start. Safe for any thread.
+ *
+ * <p>A state that is too large for one block travels in parts, with the first few. Say that it is of block 100, in three
+ * parts. Block 101 then has its own changes and the second part. Block 102 has its own and the third, less whatever 101
+ * changed, since those values are out of date. Every account is known from 102 on, and the fleet refuses to give a
+ * balance as of 100 or 101.
  */
 final class StartState {
-    private static final Duration LONGER_THAN_MINING = Duration.ofMillis(500);
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
-    private final NodeClient client;
-    private final EthereumNode node;
+    /**
+     * The accounts for the first block.
+     *
+     * @param stateFrom the height of the block that will have the last part, or 0 if this is the whole state
+     */
+    record FirstPart(List<Account> accounts, long stateFrom) {}
+
+    private record Changes(Hash parent, List<Address> addresses) {}
+
     private final @Nullable Path file;
+    private final int accountsPerBlock;
 
-    StartState(NodeClient client, @Nullable Path file) {
+    private @Nullable SortedState loaded;
+    private @Nullable Hash root;
+
+    /** Of the blocks that carry parts. After a restart they are read again. */
+    private final Map<Hash, Changes> changes = new HashMap<>();
+
+    StartState(@Nullable Path file, int accountsPerBlock) {
         if (file != null && !Files.isReadable(file)) {
             throw new SetupException("cannot read the state file " + file);
         }
-        this.client = client;
-        this.node = new EthereumNode(client);
         this.file = file;
+        this.accountsPerBlock = accountsPerBlock;
     }
 
-    List<Account> at(BlockHeader block) throws InterruptedException {
-        if (isAnvil()) {
-            return fromAnvil(block);
+    synchronized FirstPart firstPart(BlockHeader first, NodeClient client) throws InterruptedException {
+        if (isAnvil(client)) {
+            return new FirstPart(AnvilState.at(first, client), 0);
         }
         if (file == null) {
             throw new SetupException("the fleet is empty and " + client + " cannot list its accounts, so those that no"
                     + " later block touches would read as zero. Give --state with the chain's genesis file, or with a"
                     + " state dump and its --start-block");
         }
-        return fromFile(file, block);
+        SortedState state = checked(file, first, new EthereumNode(client));
+        int parts = Math.clamp(Math.ceilDiv(state.accounts(), accountsPerBlock), 1, SortedState.BUCKETS);
+        return new FirstPart(state.part(0, parts), parts == 1 ? 0 : first.height() + parts - 1);
     }
 
-    private List<Account> fromFile(Path path, BlockHeader block) throws InterruptedException {
-        StateFile state;
-        try (InputStream in = Files.newInputStream(path)) {
-            state = StateFile.read(in);
-        } catch (IOException | IllegalArgumentException e) {
-            throw new SetupException("cannot use the state file " + path + ": " + e.getMessage(), e);
+    /** Adds its part to a block that is above the first, and not above {@code stateFrom}. */
+    synchronized Block withPart(Block block, BlockHeader first, long stateFrom, EthereumNode node, ChainSpec chain)
+            throws InterruptedException {
+        SortedState state = checked(requireFile(stateFrom), first, node);
+        changes.put(block.hash(), changesOf(block));
+        Set<Address> outdated = new HashSet<>();
+        for (Hash hash = block.hash(); !hash.equals(first.hash()); ) {
+            Changes known = changes.get(hash);
+            if (known == null) {
+                known = changesOf(node.read(hash, chain));
+                changes.put(hash, known);
+            }
+            outdated.addAll(known.addresses());
+            hash = known.parent();
         }
-        Hash expected = node.stateRoot(block.hash());
-        if (!state.root().equals(expected)) {
-            throw new SetupException("the " + state.accounts().size() + " accounts in " + path + " have the state root "
-                    + state.root() + ", but block " + block.height() + " has " + expected
+        int index = Math.toIntExact(block.height() - first.height());
+        int parts = Math.toIntExact(stateFrom - first.height() + 1);
+        List<Account> accounts = new ArrayList<>(block.accounts());
+        state.part(index, parts).stream()
+                .filter(account -> !outdated.contains(account.address()))
+                .forEach(accounts::add);
+        LOG.info("Block {} carries part {} of {} of the starting state", block.header(), index + 1, parts);
+        return new Block(
+                block.height(),
+                block.hash(),
+                block.parent(),
+                block.time(),
+                block.transactions(),
+                accounts,
+                block.ethereum());
+    }
+
+    Path requireFile(long stateFrom) {
+        if (file == null) {
+            throw new SetupException("the fleet lacks part of its starting state until block " + stateFrom
+                    + "; give the same --state as at its start");
+        }
+        return file;
+    }
+
+    /** Frees the temporary file, once no fork can replace a block that has a part. */
+    synchronized void release() throws IOException {
+        if (loaded != null) {
+            loaded.close();
+            loaded = null;
+            changes.clear();
+        }
+    }
+
+    private SortedState checked(Path path, BlockHeader first, EthereumNode node) throws InterruptedException {
+        Hash expected = node.stateRoot(first.hash());
+        SortedState state = loaded == null ? load(path) : loaded;
+        if (!expected.equals(root)) {
+            throw new SetupException("the " + state.accounts() + " accounts in " + path + " have the state root " + root
+                    + ", but block " + first.height() + " has " + expected
                     + ": the file is incomplete, or is of another chain or another --start-block");
         }
-        return state.accounts();
+        return state;
     }
 
-    private boolean isAnvil() throws InterruptedException {
+    private SortedState load(Path path) {
+        try (InputStream in = Files.newInputStream(path)) {
+            SortedState state = SortedState.read(in);
+            // Kept even if an account is listed twice, so that the next round does not read the file again.
+            loaded = state;
+            LOG.info("Checking the state root of {} accounts", state.accounts());
+            root = state.root();
+            return state;
+        } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+            throw new SetupException("cannot use the state file " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static Changes changesOf(Block block) {
+        return new Changes(
+                block.parent(), block.accounts().stream().map(Account::address).toList());
+    }
+
+    private boolean isAnvil(NodeClient client) throws InterruptedException {
         try {
             return client.call("web3_clientVersion").stringValue("").startsWith("anvil/");
         } catch (UnknownMethodException e) {
@@ -79,37 +164,5 @@ final class StartState {
             }
             return false;
         }
-    }
-
-    /**
-     * Anvil's genesis header has no true state root, so no file could be checked against it. But it lists every
-     * account that it has ever had, and can be asked about each at the first block.
-     */
-    private List<Account> fromAnvil(BlockHeader block) throws InterruptedException {
-        if (client.call("anvil_nodeInfo").path("forkConfig").hasNonNull("forkUrl")) {
-            throw new SetupException("this anvil is a fork of another node and knows only the accounts that it has"
-                    + " used, so the others would read as zero. Follow that node itself");
-        }
-        JsonNode dump = client.call("anvil_dumpState");
-        byte[] compressed = Fields.parse(dump, "state dump", Hex::parse);
-        List<Address> addresses;
-        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
-            addresses = StateFile.read(in).accounts().stream()
-                    .map(Account::address)
-                    .sorted()
-                    .toList();
-        } catch (IOException | IllegalArgumentException e) {
-            throw new SetupException("cannot use anvil's state dump: " + e.getMessage(), e);
-        }
-        // While it mines the next block, anvil answers from that one. Two reads, a while apart, must agree.
-        Map<Address, Account> accounts = node.accounts(addresses, block.hash());
-        Thread.sleep(LONGER_THAN_MINING);
-        if (!accounts.equals(node.accounts(addresses, block.hash()))) {
-            throw new NodeException("anvil's state at " + block + " changed while it was being read");
-        }
-        // Without those made later, the first block is the same whenever it is read.
-        return accounts.values().stream()
-                .filter(account -> !account.equals(Account.unknown(account.address())))
-                .toList();
     }
 }

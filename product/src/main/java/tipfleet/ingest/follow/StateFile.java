@@ -2,9 +2,8 @@ package tipfleet.ingest.follow;
 
 import java.io.InputStream;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.bouncycastle.util.BigIntegers;
 import tipfleet.protocol.ledger.Account;
@@ -16,94 +15,121 @@ import tipfleet.storage.ethereum.Keccak;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Every account of a chain at one block: a genesis file ({@code alloc}), a dump by geth or anvil ({@code accounts}),
- * or geth's dump of one account to a line.
- *
- * @param root the state root that these accounts give; if it is a block's, none is missing or wrong
+ * Reads every account of a chain at one block, one at a time: from a genesis file ({@code alloc}), a dump by geth or
+ * anvil ({@code accounts}), or geth's dump of one account to a line.
  */
-record StateFile(List<Account> accounts, Hash root) {
-    /** They all travel in the first block, which must stay well inside the feed's limit on a request. */
-    static final int MAX_ACCOUNTS = 1_000_000;
-
+final class StateFile {
     private static final Pattern NUMBER = Pattern.compile("0[xX]\\p{XDigit}{0,64}|\\d{1,78}");
     private static final Pattern WORD = Pattern.compile("\\p{XDigit}{0,64}");
-    private static final JsonMapper JSON = JsonMapper.builder()
+    private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
+                    // The names are addresses, and no two are alike.
+                    .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                    .build())
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    /** @throws IllegalArgumentException with what is wrong in the file */
-    static StateFile read(InputStream in) {
-        Collector collector = new Collector();
+    /** An account as the state trie has it. */
+    record Entry(Account account, Hash storageRoot, Hash codeHash) {
+        static final Hash NO_STORAGE = new TrieRoot().hash();
+        static final Hash NO_CODE = Hash.of(Keccak.hash(new byte[0]));
+
+        boolean isPlain() {
+            return storageRoot.equals(NO_STORAGE) && codeHash.equals(NO_CODE);
+        }
+
+        byte[] encoded() {
+            return Rlp.list(
+                    Rlp.number(account.nonce()),
+                    Rlp.number(account.balance().toBigInteger()),
+                    Rlp.bytes(storageRoot.toBytes()),
+                    Rlp.bytes(codeHash.toBytes()));
+        }
+    }
+
+    private final JsonParser parser;
+    private final Consumer<Entry> accounts;
+    private long count;
+
+    private StateFile(JsonParser parser, Consumer<Entry> accounts) {
+        this.parser = parser;
+        this.accounts = accounts;
+    }
+
+    /** Throws {@link IllegalArgumentException} with what is wrong in the file. */
+    static void read(InputStream in, Consumer<Entry> accounts) {
         try (JsonParser parser = JSON.createParser(in)) {
+            StateFile file = new StateFile(parser, accounts);
             while (parser.nextToken() != null) {
-                readObject(parser, collector);
+                ObjectNode top = file.readObject();
+                if (top.has("balance")) {
+                    file.add(top.path("address").stringValue(""), top);
+                }
             }
         } catch (JacksonException e) {
             throw new IllegalArgumentException("it is not valid JSON: " + e.getOriginalMessage(), e);
         }
-        return new StateFile(collector.accounts, collector.trie.hash());
     }
 
-    /** Streams the accounts, so that only one account's code and storage is in memory at a time. */
-    private static void readObject(JsonParser parser, Collector collector) {
+    /** Returns its members, less those that may be huge: a list of accounts, and storage whose root is given. */
+    private ObjectNode readObject() {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw new IllegalArgumentException("expected a JSON object");
         }
-        ObjectNode rest = JSON.createObjectNode();
+        ObjectNode members = JSON.createObjectNode();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-            if (parser.nextToken() == JsonToken.START_OBJECT && (name.equals("alloc") || name.equals("accounts"))) {
+            JsonToken first = parser.nextToken();
+            if (first == JsonToken.START_OBJECT && (name.equals("alloc") || name.equals("accounts"))) {
                 for (String address = parser.nextName(); address != null; address = parser.nextName()) {
                     parser.nextToken();
-                    collector.add(address, parser.readValueAsTree());
+                    add(address, readObject());
                 }
+            } else if (name.equals("storage") && members.has("root")) {
+                parser.skipChildren();
+            } else if (first == JsonToken.VALUE_STRING) {
+                members.put(name, parser.getString());
             } else {
-                rest.set(name, JSON.readTree(parser));
+                members.set(name, JSON.readTree(parser));
             }
         }
-        if (rest.has("balance")) {
-            collector.add(rest.path("address").stringValue(""), rest);
-        }
+        return members;
     }
 
-    private static final class Collector {
-        final List<Account> accounts = new ArrayList<>();
-        final TrieRoot trie = new TrieRoot();
-
-        void add(String address, JsonNode json) {
-            if (accounts.size() == MAX_ACCOUNTS) {
-                throw new IllegalArgumentException("it has over " + MAX_ACCOUNTS
-                        + " accounts, more than one block can carry; start from an earlier block");
-            }
-            if (address.isEmpty() || address.startsWith("pre(")) {
-                throw new IllegalArgumentException("account " + (accounts.size() + 1)
-                        + " has no address; geth needs --cache.preimages to dump them");
-            }
-            try {
-                accounts.add(account(Address.parse(prefixed(address)), json));
-            } catch (IllegalArgumentException | ArithmeticException e) {
-                throw new IllegalArgumentException("account " + (accounts.size() + 1) + ": " + e.getMessage(), e);
-            }
+    private void add(String address, JsonNode json) {
+        count++;
+        if (address.isEmpty() || address.startsWith("pre(")) {
+            throw new IllegalArgumentException(
+                    "account " + count + " has no address; geth needs --cache.preimages to dump them");
         }
-
-        private Account account(Address address, JsonNode json) {
-            BigInteger balance = number(json, "balance");
-            BigInteger nonce = number(json, "nonce");
-            byte[] storageRoot = json.has("root") ? bytes(json, "root") : storageRoot(json.path("storage"));
-            byte[] codeHash = json.has("codeHash") ? bytes(json, "codeHash") : Keccak.hash(bytes(json, "code"));
-            trie.put(
-                    Keccak.hash(address.toBytes()),
-                    Rlp.list(Rlp.number(nonce), Rlp.number(balance), Rlp.bytes(storageRoot), Rlp.bytes(codeHash)));
-            return new Account(address, Amount.of(balance), nonce.longValueExact());
+        Entry entry;
+        try {
+            entry = new Entry(
+                    new Account(
+                            Address.parse(prefixed(address)),
+                            Amount.of(number(json, "balance")),
+                            number(json, "nonce").longValueExact()),
+                    json.has("root") ? Hash.of(bytes(json, "root")) : storageRoot(json.path("storage")),
+                    json.has("codeHash") ? Hash.of(bytes(json, "codeHash")) : codeHash(bytes(json, "code")));
+        } catch (IllegalArgumentException | ArithmeticException e) {
+            throw new IllegalArgumentException("account " + count + ": " + e.getMessage(), e);
         }
+        accounts.accept(entry);
     }
 
-    private static byte[] storageRoot(JsonNode storage) {
+    private static Hash codeHash(byte[] code) {
+        return code.length == 0 ? Entry.NO_CODE : Hash.of(Keccak.hash(code));
+    }
+
+    private static Hash storageRoot(JsonNode storage) {
+        if (storage.isEmpty()) {
+            return Entry.NO_STORAGE;
+        }
         TrieRoot trie = new TrieRoot();
         for (Map.Entry<String, JsonNode> slot : storage.properties()) {
             BigInteger value = word(slot.getValue().stringValue("?"));
@@ -113,7 +139,7 @@ record StateFile(List<Account> accounts, Hash root) {
                         Rlp.number(value));
             }
         }
-        return trie.hash().toBytes();
+        return trie.hash();
     }
 
     private static BigInteger word(String text) {

@@ -1,6 +1,6 @@
 /**
- * Publishes an Ethereum node's chain to the feed. {@link tipfleet.ingest.follow.Follower} decides which blocks the fleet
- * lacks, {@link tipfleet.ingest.follow.EthereumNode} reads each one whole, and {@link tipfleet.ingest.follow.StartState} supplies the
- * accounts that existed before the first.
+ * Publishes an Ethereum chain to the feeds. {@code FollowLoop} decides which blocks the fleet lacks, and {@code
+ * EthereumNode} reads each one. {@code CheckedBlock} holds the replies against the block's hash, and {@code
+ * ChangedAccounts} against its balances. {@code StartState} supplies the accounts that existed before the first block.
  */
 package tipfleet.ingest.follow;

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.ingest.follow.EthereumNode.ChainSpec;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -125,6 +126,24 @@ class EthereumNodeTest {
                 .isEqualTo(encoded.length);
     }
 
+    @ParameterizedTest
+    @CsvSource({"9, 9, 7", "8, 8, 7", "3, 3, 3"})
+    void noMarkIsAboveItsBlock(long height, long safe, long finalized) throws Exception {
+        seal();
+        server.script = (method, params) -> params.get(0).stringValue().equals("safe") ? block : uncle;
+
+        assertThat(new EthereumNode(client).marksAsOf(height)).isEqualTo(new Finality(safe, finalized));
+    }
+
+    @Test
+    void aNodeWithNoMarksGivesNone() throws Exception {
+        server.script = (method, params) -> {
+            throw new ScriptedServer.RpcError(-39001, "unknown block");
+        };
+
+        assertThat(new EthereumNode(client).marksAsOf(9)).isEqualTo(Finality.NONE);
+    }
+
     @Test
     void theFeeIncludesBlobGas() throws Exception {
         assertThat(read(seal()).transactions().getFirst().fee()).isEqualTo(Amount.of(FEE));
@@ -184,7 +203,10 @@ class EthereumNodeTest {
     }
 
     private Block read(Hash hash) throws InterruptedException {
-        return new EthereumNode(client).read(hash, new ChainSpec(5, ChainRules.ETHEREUM));
+        EthereumNode node = new EthereumNode(client);
+        Block read = node.read(hash, new ChainSpec(5, ChainRules.ETHEREUM));
+        node.requireCanonical(read.header());
+        return read;
     }
 
     private JsonNode answer(String method, JsonNode params) {

@@ -43,7 +43,8 @@ class FleetTreeTest {
     @Test
     void aForkMayStartAtTheFinalBlockAndNoLower() throws Exception {
         assertThat(gapTo(main.fork(14, 'b', 31))).isInstanceOf(Missing.class);
-        assertThat(gapTo(main.fork(13, 'b', 31))).isEqualTo(new Unrelated());
+        assertThat(gapTo(main.fork(13, 'b', 31)))
+                .isEqualTo(new Unrelated(main.fork(13, 'b', 31).header(15)));
     }
 
     @Test
@@ -52,7 +53,7 @@ class FleetTreeTest {
         Branch other = new Branch(
                 List.of(new BlockHeader(0, new Hash(1, 1, 1, 1), main.header(0).parent(), 0, 0)));
 
-        assertThat(young.gapTo(other.head(), other)).isEqualTo(new Unrelated());
+        assertThat(young.gapTo(other.head(), other)).isEqualTo(new Unrelated(other.head()));
     }
 
     private Gap gapTo(Branch node) throws InterruptedException {

@@ -2,16 +2,22 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tipfleet.ingest.follow.ScriptedServer.json;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import tipfleet.ingest.follow.NodeClient.Call;
-import tipfleet.ingest.follow.NodeClient.UnknownMethodException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.ingest.follow.ScriptedServer.Refusal;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tools.jackson.databind.JsonNode;
 
 class NodeClientTest {
@@ -33,12 +39,90 @@ class NodeClientTest {
             }
             return params.get(0);
         };
-        List<Integer> numbers = IntStream.range(0, 50).boxed().toList();
 
-        List<JsonNode> results =
-                client.batch(numbers.stream().map(i -> new Call("echo", i)).toList());
+        assertEchoes();
+    }
 
-        assertThat(results).map(JsonNode::intValue).isEqualTo(numbers);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            7 | 413 | 'too large'
+            7 | 200 | [{'id':0,'error':{'code':-32600,'message':'batch too large'}}]
+            3 | 200 | {'id':null,'error':{'code':-32005,'message':'batch size limit exceeded'}}
+            0 | 400 | {'id':null,'error':{'code':-32600,'message':'invalid request'}}
+            0 | 200 | {'id':null,'error':{'code':-32601,'message':'method not found'}}
+            """)
+    void aBatchThatIsTooLargeIsSplitAndTheSizeRemembered(int limit, int status, String body) throws Exception {
+        AtomicInteger refusals = new AtomicInteger();
+        server.refusal = request -> request.isArray() && request.size() > limit && refusals.incrementAndGet() > 0
+                ? new Refusal(status, json(body))
+                : null;
+
+        assertEchoes();
+        refusals.set(0);
+        assertEchoes();
+
+        assertThat(refusals).hasValue(0);
+    }
+
+    @Test
+    void callsThatFailAtAnySizeDoNotShrinkLaterBatches() throws Exception {
+        server.status = () -> 502;
+        assertThatThrownBy(this::assertEchoes).isInstanceOf(NodeException.class);
+        AtomicInteger requests = new AtomicInteger();
+        server.status = () -> requests.incrementAndGet() > 0 ? 200 : 0;
+
+        assertEchoes();
+
+        assertThat(requests).hasValue(3);
+    }
+
+    @Test
+    void gzipAndIdsThatComeBackAsStringsAreUnderstood() throws Exception {
+        server.gzip = true;
+        server.idsAsStrings = true;
+
+        assertEchoes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {301, 302, 307, 308})
+    void aRedirectIsFollowedWithTheCallsButThePasswordGoesToNoOtherServer(int status) throws Exception {
+        server.redirectStatus = status;
+        server.redirect = URI.create("/moved");
+        assertEchoes();
+        assertThat(server.lastAuthorization).isNotNull();
+
+        try (ScriptedServer other = new ScriptedServer(server.script)) {
+            server.redirect = other.url().resolve("/elsewhere");
+            assertEchoes();
+            assertThat(other.lastAuthorization).isNull();
+        }
+    }
+
+    @Test
+    void aCallThatGetsNoAnswerIsAskedAgainLongBeforeAMinute() throws Exception {
+        CompletableFuture<JsonNode> never = new CompletableFuture<>();
+        AtomicInteger calls = new AtomicInteger();
+        server.script = (method, params) -> calls.getAndIncrement() == 0 ? never.join() : params.get(0);
+        long startNanos = System.nanoTime();
+
+        assertThat(client.call("echo", 7).intValue()).isEqualTo(7);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(15));
+        never.cancel(true);
+    }
+
+    @Test
+    void oneStrayUnknownMethodIsAnOrdinaryError() throws Exception {
+        AtomicInteger calls = new AtomicInteger();
+        server.script = (method, params) -> {
+            if (calls.getAndIncrement() == 0) {
+                throw new RpcError(-32601, "no");
+            }
+            return params.get(0);
+        };
+
+        assertEchoes();
     }
 
     @Test
@@ -67,7 +151,7 @@ class NodeClientTest {
     }
 
     @Test
-    void aMissingMethodIsNamedAtOnce() {
+    void aMissingMethodIsNamed() {
         server.script = (method, params) -> {
             throw new RpcError(-32601, "no");
         };
@@ -75,5 +159,14 @@ class NodeClientTest {
         assertThatThrownBy(() -> client.call("debug_traceBlockByHash"))
                 .isInstanceOf(UnknownMethodException.class)
                 .hasMessageEndingWith("does not offer debug_traceBlockByHash");
+    }
+
+    private void assertEchoes() throws InterruptedException {
+        List<Integer> numbers = IntStream.range(0, 50).boxed().toList();
+
+        List<JsonNode> results =
+                client.batch(numbers.stream().map(i -> RpcCall.of("echo", i)).toList());
+
+        assertThat(results).map(JsonNode::intValue).isEqualTo(numbers);
     }
 }

@@ -3,12 +3,15 @@ package tipfleet.ingest.follow;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.zip.GZIPOutputStream;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +36,8 @@ final class ScriptedServer implements AutoCloseable {
         }
     }
 
+    record Refusal(int status, Object body) {}
+
     private final HttpServer server;
 
     /** From a call's method and parameters to its result. */
@@ -41,6 +46,15 @@ final class ScriptedServer implements AutoCloseable {
     /** The status of the next request. Anything but 200 comes with a page that is not JSON. */
     volatile IntSupplier status = () -> 200;
 
+    /** Gives the response to a whole request, in place of the script's, or null. */
+    volatile Function<JsonNode, Refusal> refusal = request -> null;
+
+    /** Requests for any path but this are sent there, with {@link #redirectStatus}. */
+    volatile URI redirect;
+
+    volatile int redirectStatus;
+    volatile boolean gzip;
+    volatile boolean idsAsStrings;
     volatile String lastAuthorization;
 
     ScriptedServer(BiFunction<String, JsonNode, JsonNode> script) throws IOException {
@@ -69,25 +83,42 @@ final class ScriptedServer implements AutoCloseable {
         try (exchange) {
             JsonNode request = JSON.readTree(exchange.getRequestBody());
             lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
-            int code = status.getAsInt();
-            byte[] body = code != 200
-                    ? new byte[] {'<', 'p', '>'}
-                    : JSON.writeValueAsBytes(
-                            request.isArray()
-                                    ? request.valueStream()
-                                            .map(this::reply)
-                                            .toList()
-                                            .reversed()
-                                    : reply(request));
+            if (redirect != null && !exchange.getRequestURI().getPath().equals(redirect.getPath())) {
+                exchange.getResponseHeaders().set("Location", redirect.toString());
+                exchange.sendResponseHeaders(redirectStatus, -1);
+                return;
+            }
+            Refusal refused = refusal.apply(request);
+            int code = refused == null ? status.getAsInt() : refused.status();
+            byte[] body = refused != null
+                    ? JSON.writeValueAsBytes(refused.body())
+                    : code != 200
+                            ? new byte[] {'<', 'p', '>'}
+                            : JSON.writeValueAsBytes(
+                                    request.isArray()
+                                            ? request.valueStream()
+                                                    .map(this::reply)
+                                                    .toList()
+                                                    .reversed()
+                                            : reply(request));
             // Otherwise the headers and the body wait for each other's acknowledgement, 40 ms each time.
             exchange.getResponseHeaders().set("Connection", "close");
-            exchange.sendResponseHeaders(code, body.length);
-            exchange.getResponseBody().write(body);
+            if (gzip) {
+                exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+            }
+            exchange.sendResponseHeaders(code, gzip ? 0 : body.length);
+            try (OutputStream out =
+                    gzip ? new GZIPOutputStream(exchange.getResponseBody()) : exchange.getResponseBody()) {
+                out.write(body);
+            }
         }
     }
 
     private JsonNode reply(JsonNode call) {
         ObjectNode reply = JSON.createObjectNode().put("jsonrpc", "2.0").set("id", call.get("id"));
+        if (idsAsStrings) {
+            reply.put("id", call.get("id").toString());
+        }
         try {
             reply.set("result", script.apply(call.get("method").stringValue(), call.get("params")));
         } catch (RpcError e) {

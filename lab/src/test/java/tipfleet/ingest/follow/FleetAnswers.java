@@ -1,0 +1,119 @@
+package tipfleet.ingest.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static tipfleet.ingest.follow.ScriptedServer.JSON;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import tipfleet.lab.fleet.Child;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** Holds what a replica or gateway at {@code url} answers against what anvil does. */
+record FleetAnswers(URI url, Anvil anvil, Random random) {
+    void assertCatchesUp() throws Exception {
+        awaitTip();
+        long head = anvil.height();
+        List<RpcCall> calls = new ArrayList<>(stateCalls("latest"));
+        calls.addAll(stateCalls(Quantity.format(Math.max(0, head - random.nextInt(7)))));
+        calls.add(RpcCall.of("eth_chainId"));
+        calls.add(RpcCall.of("net_version"));
+        for (long height = Math.max(0, head - 7); height <= head + 1; height++) {
+            calls.add(RpcCall.of("eth_getBlockByNumber", Quantity.format(height), true));
+            calls.add(RpcCall.of("eth_getBlockReceipts", Quantity.format(height)));
+        }
+        calls.add(RpcCall.of("eth_getLogs", Map.of("fromBlock", "0x0")));
+        for (String address : anvil.addresses) {
+            String topic = "0x" + "0".repeat(24) + address.substring(2);
+            calls.add(RpcCall.of("eth_getLogs", Map.of("fromBlock", "earliest", "topics", List.of(topic))));
+        }
+        for (String hash : anvil.transactions.reversed().stream().limit(30).toList()) {
+            calls.add(RpcCall.of("eth_getTransactionByHash", hash));
+            calls.add(RpcCall.of("eth_getTransactionReceipt", hash));
+        }
+        assertSameAnswers(calls);
+        for (String hash : anvil.transactions.reversed().stream()
+                .filter(anvil.payouts::containsKey)
+                .limit(15)
+                .toList()) {
+            assertSameTransfers(hash);
+        }
+    }
+
+    void assertSameState(String block) throws Exception {
+        assertSameAnswers(stateCalls(block));
+    }
+
+    /** A transaction that stands is served with its transfers, and only then is it in its payee's history. */
+    private void assertSameTransfers(String hash) throws IOException {
+        Anvil.Payout payout = anvil.payouts.get(hash);
+        JsonNode receipt = anvil.call("eth_getTransactionReceipt", hash);
+        boolean stands = receipt.path("status").stringValue("").equals("0x1");
+        if (receipt.isObject()) {
+            assertThat(get("/v1/transactions/" + hash).path("transfers"))
+                    .isEqualTo(stands ? payout.transfers(receipt) : MissingNode.getInstance());
+        }
+        JsonNode history = get("/v1/accounts/" + payout.payee() + "/transactions?limit=100");
+        assertThat(history.findValuesAsString("hash").contains(hash)).isEqualTo(stands);
+    }
+
+    private JsonNode get(String path) throws IOException {
+        try (InputStream body = url.resolve(path).toURL().openStream()) {
+            return JSON.readTree(body).path("data");
+        }
+    }
+
+    /** Asks about every account that the node has or had, also those that only contracts know of. */
+    private List<RpcCall> stateCalls(String block) throws IOException {
+        anvil.addresses.addAll(anvil.dumpState().get("accounts").propertyNames());
+        List<RpcCall> calls = new ArrayList<>();
+        for (String address : anvil.addresses) {
+            calls.add(RpcCall.of("eth_getBalance", address, block));
+            calls.add(RpcCall.of("eth_getTransactionCount", address, block));
+        }
+        return calls;
+    }
+
+    private void assertSameAnswers(List<RpcCall> calls) throws InterruptedException {
+        try (NodeClient fleet = new NodeClient(url.resolve("/rpc"), 500);
+                NodeClient node = new NodeClient(anvil.url, 500)) {
+            List<JsonNode> ours = fleet.batch(calls);
+            List<JsonNode> theirs = node.batch(calls);
+            for (int i = 0; i < calls.size(); i++) {
+                assertThat(sizeless(ours.get(i))).as("%s", calls.get(i)).isEqualTo(sizeless(standard(theirs.get(i))));
+            }
+        }
+    }
+
+    /** Drops what anvil adds to the specification: two fields, and a price of blobs where there are none. */
+    private static JsonNode standard(JsonNode answer) {
+        answer.findParents("totalDifficulty").forEach(block -> block.asObject().remove("totalDifficulty"));
+        answer.findParents("cumulativeGasUsed")
+                .forEach(receipt -> receipt.asObject().remove(List.of("blockTimestamp", "blobGasPrice")));
+        return answer;
+    }
+
+    /** Anvil's size of a block is a few bytes less than its encoding. EthereumNodeTest checks ours. */
+    private static JsonNode sizeless(JsonNode answer) {
+        return answer.isObject() ? answer.asObject().without("size") : answer;
+    }
+
+    void awaitTip() {
+        try (NodeClient fleet = new NodeClient(url.resolve("/rpc"), 1)) {
+            await().atMost(Child.PATIENCE)
+                    .ignoreExceptionsInstanceOf(NodeException.class)
+                    .until(() -> fleet.call("eth_getBlockByNumber", "latest", false)
+                            .get("hash")
+                            .stringValue()
+                            .equals(anvil.headHash()));
+        }
+    }
+}

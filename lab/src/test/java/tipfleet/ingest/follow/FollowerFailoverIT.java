@@ -1,0 +1,234 @@
+package tipfleet.ingest.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static tipfleet.ingest.follow.ScriptedServer.JSON;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.ingest.follow.ScriptedServer.RpcError;
+import tipfleet.ingest.publish.FeedClient;
+import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
+import tipfleet.lab.fleet.FreePorts;
+import tipfleet.lab.fleet.LocalFleet;
+import tipfleet.runtime.control.Role;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.os.Resources;
+import tools.jackson.databind.JsonNode;
+
+/** Several nodes and several followers, on one fleet. Two proxies in front of one anvil play the nodes. */
+@Tag("tools")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FollowerFailoverIT {
+    private final Random random = new Random(1);
+    private final Resources shared = new Resources();
+    private final HttpClient http = shared.add(HttpClient.newHttpClient());
+
+    private Path folder;
+    private Anvil anvil;
+    private LocalFleet fleet;
+    private FeedClient feed;
+    private FleetAnswers answers;
+
+    private Resources own;
+    private ScriptedServer first;
+    private ScriptedServer second;
+
+    @BeforeAll
+    void startFleet(@TempDir Path temporary) throws Exception {
+        folder = temporary;
+        anvil = shared.add(new Anvil(folder, "--slots-in-an-epoch", "2"));
+        anvil.mine(10, random);
+        fleet = shared.add(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 1, 1)
+                .with(Role.REPLICA, "--warm-up", "0s", "--drain-time", "0s")));
+        feed = new FeedClient(
+                shared.add(new ApiClient(fleet.credentials())), fleet.feed().url());
+        answers = new FleetAnswers(fleet.node("replica-0").url(), anvil, random);
+    }
+
+    @BeforeEach
+    void startNodes() throws IOException {
+        own = new Resources();
+        first = own.add(new ScriptedServer(anvil::answer));
+        second = own.add(new ScriptedServer(anvil::answer));
+    }
+
+    @AfterEach
+    void stopFollowers() {
+        own.close();
+    }
+
+    @AfterAll
+    void stopFleet() {
+        shared.close();
+    }
+
+    @Test
+    void anyNodeThatWorksIsFollowedAndTheHealthCheckSaysWhenNoneDoes() throws Exception {
+        int port = FreePorts.findRange(1);
+        URI monitor = URI.create("http://127.0.0.1:" + port);
+        Child follower = follow(first.url() + "," + second.url(), "--port", Integer.toString(port));
+        answers.assertCatchesUp();
+        awaitHealth(monitor, 200);
+
+        CompletableFuture<JsonNode> never = new CompletableFuture<>();
+        first.script = (method, params) -> never.join();
+        anvil.mine(2, random);
+        answers.assertCatchesUp();
+
+        second.script = (method, params) -> {
+            throw new RpcError(-32601, "the method does not exist");
+        };
+        awaitHealth(monitor, 503);
+        assertThat(follower.output()).contains("has not answered", "does not offer");
+        assertThat(get(monitor.resolve("/metrics")).body())
+                .contains("tipfleet_follower_node_usable{node=\"" + second.url().getAuthority() + "\"} 0");
+
+        // A node that still answers, but has stopped at an old block.
+        JsonNode stuck = anvil.call("eth_getBlockByNumber", "latest", false);
+        second.script = (method, params) ->
+                params.path(0).stringValue("").equals("latest") ? stuck : anvil.answer(method, params);
+        first.script = anvil::answer;
+        never.cancel(true);
+        anvil.fork(2, 3, random);
+        answers.assertCatchesUp();
+        awaitHealth(monitor, 200);
+    }
+
+    @Test
+    void aForkIsCrossedInOneStepWithTheNodesMarks() throws Exception {
+        follow(first.url());
+        anvil.mine(5, random);
+        answers.awaitTip();
+        long epoch = epoch();
+
+        first.status = () -> 503;
+        anvil.fork(5, 6, random);
+        first.status = () -> 200;
+        answers.assertCatchesUp();
+
+        assertThat(epoch()).isEqualTo(epoch + 1);
+        for (String tag : List.of("safe", "finalized")) {
+            JsonNode marked = JSON.readTree(
+                    get(answers.url().resolve("/v1/blocks/" + tag)).body());
+            assertThat(marked.at("/data/hash"))
+                    .isEqualTo(anvil.call("eth_getBlockByNumber", tag, false).get("hash"));
+        }
+    }
+
+    @Test
+    void twoFollowersShareAFleetThroughForksAndEitherMayDie() throws Exception {
+        Child one = follow(first.url());
+        Child other = follow(second.url());
+        for (int depth = 1; depth <= 4; depth++) {
+            anvil.mine(4, random);
+            answers.awaitTip();
+            anvil.fork(depth, depth, random);
+            answers.assertCatchesUp();
+        }
+        assertThat(one.output() + other.output()).doesNotContain("refused");
+
+        one.close();
+        anvil.mine(2, random);
+        answers.assertCatchesUp();
+    }
+
+    @Test
+    void aFollowerWhoseNodeLagsOnTheOldBranchDoesNotUndoAFork() throws Exception {
+        anvil.mine(1, random);
+        JsonNode abandoned = anvil.call("eth_getBlockByNumber", "latest", false);
+        anvil.fork(1, 1, random);
+        follow(first.url());
+        answers.awaitTip();
+
+        AtomicInteger polls = new AtomicInteger();
+        AtomicInteger reads = new AtomicInteger();
+        second.script = (method, params) -> {
+            if (params.path(0).stringValue("").equals("latest")) {
+                polls.incrementAndGet();
+                return abandoned;
+            }
+            reads.addAndGet(method.equals("eth_getBlockByHash") ? 1 : 0);
+            return anvil.answer(method, params);
+        };
+        follow(second.url());
+        await().atMost(Child.PATIENCE).until(() -> polls.get() >= 5);
+
+        assertThat(reads)
+                .as("blocks that it began to read, in order to publish them")
+                .hasValue(0);
+        answers.assertCatchesUp();
+    }
+
+    /** Last, since nothing can follow it. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aForkTooDeepToFollowRaisesTheFleetsAlarm() throws Exception {
+        Child follower = follow(first.url());
+        for (int i = 0; i < 3; i++) {
+            anvil.mine(10, random);
+            answers.awaitTip();
+        }
+        String served = anvil.headHash();
+
+        anvil.call("anvil_reorg", 20, List.of());
+
+        await().atMost(Child.PATIENCE).until(() -> status().contains("forks below the final height"));
+        await().atMost(Child.PATIENCE).until(() -> follower.output().contains("serves a dead branch"));
+        assertThat(feed.ledger().head().hash()).hasToString(served);
+        follower.close();
+        Child restarted = follow(first.url());
+        await().atMost(Child.PATIENCE).until(() -> restarted.output().contains("serves a dead branch"));
+        assertThat(restarted.process().isAlive()).isTrue();
+    }
+
+    private void awaitHealth(URI monitor, int status) {
+        await().atMost(Child.PATIENCE)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> get(monitor.resolve("/health/ready")).statusCode() == status);
+    }
+
+    private String status() throws Exception {
+        try (Child status = Programs.status(fleet)) {
+            status.process().waitFor();
+            return status.output();
+        }
+    }
+
+    private long epoch() throws Exception {
+        return get(answers.url().resolve("/v1/tip"))
+                .headers()
+                .firstValueAsLong("Ledger-Epoch")
+                .orElseThrow();
+    }
+
+    private HttpResponse<String> get(URI url) throws IOException, InterruptedException {
+        return http.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString());
+    }
+
+    private Child follow(Object nodes, String... options) throws IOException {
+        return own.add(Programs.follower(fleet, nodes, options));
+    }
+}

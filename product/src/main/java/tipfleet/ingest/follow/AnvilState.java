@@ -1,0 +1,50 @@
+package tipfleet.ingest.follow;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.runtime.os.SetupException;
+
+/**
+ * Anvil's genesis header has no true state root, so no file could be checked against it. But it lists every account
+ * that it has ever had, and can be asked about each at the first block.
+ */
+final class AnvilState {
+    private static final Duration LONGER_THAN_MINING = Duration.ofMillis(500);
+
+    private AnvilState() {}
+
+    static List<Account> at(BlockHeader block, NodeClient client) throws InterruptedException {
+        if (client.call("anvil_nodeInfo").path("forkConfig").hasNonNull("forkUrl")) {
+            throw new SetupException("this anvil is a fork of another node and knows only the accounts that it has"
+                    + " used, so the others would read as zero. Follow that node itself");
+        }
+        byte[] compressed = Fields.parse(client.call("anvil_dumpState"), "state dump", Hex::parse);
+        List<Address> addresses = new ArrayList<>();
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+            StateFile.read(in, entry -> addresses.add(entry.account().address()));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new SetupException("cannot use anvil's state dump: " + e.getMessage(), e);
+        }
+        // While it mines the next block, anvil answers from that one. Two reads, a while apart, must agree.
+        EthereumNode node = new EthereumNode(client);
+        Map<Address, Account> accounts = node.accounts(addresses, block.hash());
+        Thread.sleep(LONGER_THAN_MINING);
+        if (!accounts.equals(node.accounts(addresses, block.hash()))) {
+            throw new NodeException("anvil's state at " + block + " changed while it was being read");
+        }
+        // Without those made later, the first block is the same whenever it is read.
+        return accounts.values().stream()
+                .filter(account -> !account.equals(Account.unknown(account.address())))
+                .toList();
+    }
+}

@@ -1,0 +1,190 @@
+package tipfleet.runtime.jsonrpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.zip.GZIPInputStream;
+import tipfleet.runtime.os.SetupException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One JSON-RPC URL. It sends each request once, and leaves retries to the caller. Safe for any thread. */
+public final class RpcEndpoint implements AutoCloseable {
+    /** A call trace nests twice for each of up to 1,024 calls. */
+    private static final int MAX_NESTING = 2_100;
+
+    private static final int MAX_REDIRECTS = 5;
+    private static final Set<Integer> REDIRECTS = Set.of(301, 302, 307, 308);
+
+    /** A method and its parameters, which are anything that Jackson writes as a list or an object. */
+    public record RpcCall(String method, Object params) {
+        public static RpcCall of(String method, Object... params) {
+            return new RpcCall(method, List.of(params));
+        }
+    }
+
+    /**
+     * What came back for one request.
+     *
+     * @param replies each has a result or an error, and is under its call's place in the request
+     * @param errors every error, also those that belong to no call, as when a whole batch is refused
+     */
+    public record RpcResponse(int status, Duration retryAfter, Map<Integer, JsonNode> replies, List<JsonNode> errors) {}
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final URI url;
+    private final int maxResponseBytes;
+    private final JsonMapper json;
+
+    /** @param maxResponseBytes before and after decompression */
+    public RpcEndpoint(URI url, int maxResponseBytes) {
+        if (!isHttp(url)) {
+            throw new SetupException("a JSON-RPC URL begins with http:// or https:// and a host");
+        }
+        this.url = url;
+        this.maxResponseBytes = maxResponseBytes;
+        json = new JsonMapper(JsonFactory.builder()
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxStringLength(maxResponseBytes)
+                        .maxDocumentLength(maxResponseBytes)
+                        .maxNestingDepth(MAX_NESTING)
+                        .build())
+                .build());
+    }
+
+    /**
+     * Sends the calls as one request. A lone call is not wrapped in a batch, since some servers take none.
+     *
+     * @throws HttpTimeoutException if the whole response has not come in time
+     */
+    public RpcResponse send(List<RpcCall> calls, Duration timeout) throws IOException, InterruptedException {
+        List<Map<String, Object>> batch = new ArrayList<>();
+        for (RpcCall call : calls) {
+            batch.add(Map.of("jsonrpc", "2.0", "id", batch.size(), "method", call.method(), "params", call.params()));
+        }
+        HttpResponse<byte[]> response =
+                post(json.writeValueAsBytes(batch.size() == 1 ? batch.getFirst() : batch), timeout);
+        Map<Integer, JsonNode> replies = new HashMap<>();
+        List<JsonNode> errors = new ArrayList<>();
+        for (JsonNode reply : parse(response)) {
+            // Some proxies return a number as a string.
+            int id = reply.path("id").isNull() ? -1 : reply.path("id").asInt(-1);
+            if (reply.hasNonNull("error")) {
+                errors.add(reply.path("error"));
+            }
+            if (id >= 0 && id < calls.size() && (reply.has("result") || reply.hasNonNull("error"))) {
+                replies.put(id, reply);
+            }
+        }
+        String seconds = response.headers().firstValue("Retry-After").orElse("");
+        return new RpcResponse(
+                response.statusCode(),
+                seconds.matches("\\d{1,6}") ? Duration.ofSeconds(Long.parseLong(seconds)) : Duration.ZERO,
+                replies,
+                errors);
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    /** Providers put their keys in the path, so this gives only the host. */
+    @Override
+    public String toString() {
+        return url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
+    }
+
+    /** The JDK's client would follow a 301 or 302 with a GET, and lose the calls. */
+    private HttpResponse<byte[]> post(byte[] body, Duration timeout) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        URI target = url;
+        for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
+            HttpResponse<byte[]> response = postOnce(target, body, deadlineNanos);
+            Optional<String> location = response.headers().firstValue("Location");
+            if (!REDIRECTS.contains(response.statusCode()) || location.isEmpty()) {
+                return response;
+            }
+            target = redirected(target, location.get());
+        }
+        throw new IOException("over " + MAX_REDIRECTS + " redirects");
+    }
+
+    private static URI redirected(URI from, String location) throws IOException {
+        URI to;
+        try {
+            to = from.resolve(location);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("a redirect to a malformed URL", e);
+        }
+        if (!isHttp(to) || (from.getScheme().equals("https") && !to.getScheme().equals("https"))) {
+            throw new IOException("a redirect to a URL that is less safe, or not HTTP");
+        }
+        return to;
+    }
+
+    private HttpResponse<byte[]> postOnce(URI target, byte[] body, long deadlineNanos)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(target)
+                .header("Content-Type", "application/json")
+                .header("Accept-Encoding", "gzip")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        boolean sameServer = target.getHost().equals(url.getHost()) && target.getPort() == url.getPort();
+        if (url.getUserInfo() != null && sameServer) {
+            byte[] password = url.getUserInfo().getBytes(UTF_8);
+            request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(password));
+        }
+        CompletableFuture<HttpResponse<byte[]>> pending =
+                http.sendAsync(request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), maxResponseBytes));
+        try {
+            return pending.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(String.valueOf(e.getCause()), e);
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException("timed out");
+        } finally {
+            pending.cancel(true);
+        }
+    }
+
+    /** None when the body is not JSON, as with a proxy's error page. */
+    private Iterable<JsonNode> parse(HttpResponse<byte[]> response) throws IOException {
+        boolean compressed =
+                response.headers().firstValue("Content-Encoding").orElse("").equalsIgnoreCase("gzip");
+        InputStream raw = new ByteArrayInputStream(response.body());
+        try (InputStream body = compressed ? new GZIPInputStream(raw) : raw) {
+            JsonNode tree = json.readTree(body);
+            return tree.isArray() ? tree : List.of(tree);
+        } catch (JacksonException e) {
+            return List.of();
+        }
+    }
+
+    private static boolean isHttp(URI url) {
+        return url.getHost() != null && List.of("http", "https").contains(String.valueOf(url.getScheme()));
+    }
+}
