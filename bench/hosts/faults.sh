@@ -1,8 +1,10 @@
 # shellcheck shell=bash disable=SC2154
 # The faults of a benchmark on many hosts. Each host makes those that fall on its own node. Sourced by `host`.
 
-# `tipfleet check` knows no gateways or stores. Their faults excuse nothing.
-note() { [[ $role == client || $role == store ]] || echo "$EPOCHREALTIME $1 $id" >>"$results/faults.part"; }
+note() {
+  local name=${id/client/gateway}
+  echo "$EPOCHREALTIME $1 ${name/store/archive}" >>"$results/faults.part"
+}
 
 stall() {
   curl -sS -m 5 -o /dev/null --cacert "$credentials/ca.pem" --cert-type P12 --cert "$credentials/host.p12:tipfleet" \
@@ -47,4 +49,5 @@ fault() {
 begin_fault_log() {
   echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} tip-read=confirm clock-error-ms=$clock_error_ms"
   for i in "${!replicas[@]}"; do echo "node replica-$i http://${replicas[i]}:$port"; done
+  for i in "${!clients[@]}"; do echo "node gateway-$i http://${clients[i]}:$port"; done
 }

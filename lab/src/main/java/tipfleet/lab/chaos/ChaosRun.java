@@ -75,9 +75,7 @@ public final class ChaosRun {
     private Outcome run() throws IOException, InterruptedException {
         requireNamedNodes();
         testbed.startAll();
-        testbed.fleet()
-                .nodes(Role.REPLICA)
-                .forEach(node -> log.node(node.id(), node.url().toString()));
+        testbed.fronts().forEach(node -> log.node(node.id(), node.url().toString()));
         List<LocalNode> unrecovered;
         try (RecordWriter record = RecordWriter.create(records, HOST, Duration.ZERO);
                 Publisher ledger = startLedger(record)) {
@@ -100,8 +98,8 @@ public final class ChaosRun {
     }
 
     private List<LocalNode> underLoad(Publisher ledger, RecordWriter record) throws IOException, InterruptedException {
-        List<URI> replicas =
-                testbed.fleet().nodes(Role.REPLICA).stream().map(LocalNode::url).toList();
+        List<URI> fronts =
+                testbed.fronts().stream().map(LocalNode::url).toList();
         Supervisor supervisor = new Supervisor(testbed, log);
         Injector injector = new Injector(sandbox, settings.schedule(), testbed, supervisor, log);
         List<LocalNode> unready = supervisor.awaitAllReady(START_PATIENCE);
@@ -109,11 +107,11 @@ public final class ChaosRun {
             throw new IOException(
                     unready + " did not become ready; see " + unready.getFirst().log());
         }
-        try (var model = FollowedLedger.of(replicas, settings.length());
-                var rpc = new RpcProbe(replicas, record);
+        try (var model = FollowedLedger.of(fronts, settings.length());
+                var rpc = new RpcProbe(fronts, record);
                 var resources = new ResourceLog(
                         settings.fleet().directory(), testbed.fleet().nodes());
-                LoadRun _ = LoadRun.start(load(replicas), model, _ -> {});
+                LoadRun _ = LoadRun.start(load(fronts), model, _ -> {});
                 var _ = new Repeater("rpc-probe", RPC_PAUSE, rpc::askNext);
                 var _ = new Repeater("resource-log", SAMPLING, resources::sample);
                 var _ = new Repeater("supervisor", PATROL, supervisor::patrol)) {
@@ -130,9 +128,9 @@ public final class ChaosRun {
         return Publisher.start(settings.ledger(), feed, Publisher.ENDLESS, new PublishLog(_ -> {}, record));
     }
 
-    private LoadSettings load(List<URI> replicas) {
+    private LoadSettings load(List<URI> fronts) {
         return new LoadSettings(
-                replicas,
+                fronts,
                 Workload.standard(settings.rate(), settings.length().plus(LONGEST_EPISODE), Duration.ZERO),
                 settings.ledger().seed(),
                 (int) Math.ceil(settings.rate() / REQUESTS_PER_THREAD),
@@ -147,7 +145,7 @@ public final class ChaosRun {
         settings.schedule()
                 .steps()
                 .flatMap(step -> step.targets().stream())
-                .filter(target -> target.contains("-") && !ids.contains(target))
+                .filter(target -> target.matches(".*-[0-9]+") && !ids.contains(target))
                 .findFirst()
                 .ifPresent(target -> {
                     throw new SetupException("the script names " + target + ", which this fleet does not have");

@@ -118,6 +118,10 @@ final class Director {
             log.began(FaultKind.PAUSE, List.of(Step.LEDGER));
             return;
         }
+        if (step.pausesArchive()) {
+            injector.hideArchive(step.lasts());
+            return;
+        }
         // A clock may jump whatever else befalls its node.
         Targets pool = step.kind() == FaultKind.CLOCK_STEP ? new Targets(testbed) : targets;
         List<LocalNode> nodes = pool.take(step.targets(), cue.random());

@@ -73,6 +73,17 @@ final class Injector {
         }
     }
 
+    void hideArchive(Duration length) throws IOException, InterruptedException {
+        List<String> archive = List.of(Step.ARCHIVE);
+        LOG.info("pause {}", archive);
+        Undo undo = testbed.volumes().hide(testbed.fleet().settings().directory().resolve(Step.ARCHIVE));
+        log.began(FaultKind.PAUSE, archive);
+        Thread.sleep(length);
+        log.healing(archive);
+        undo.run();
+        log.ready(Step.ARCHIVE);
+    }
+
     private void stepClocks(List<LocalNode> nodes, Duration offset) throws IOException, InterruptedException {
         LOG.info("clock-step {} to {} s off", nodes, offset.toSeconds());
         Tasks.together(nodes, node -> testbed.setClock(node, offset));

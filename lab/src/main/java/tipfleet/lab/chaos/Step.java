@@ -19,13 +19,16 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
     /** Once paused, the ledger stays unreachable until the fleet serves again without it. */
     static final String LEDGER = "ledger";
 
+    /** Can only be paused. It then looks like an empty folder that takes no writes. */
+    static final String ARCHIVE = "archive";
+
     /** Repeats the episode for every node in turn. */
     static final String EACH = "each";
 
     private static final Pattern FORM =
             Pattern.compile("(?:([0-9]\\S*) )?([a-z-]+) (\\S+)(?: for (\\S+))?(?: by (-?)(\\S+))?");
     private static final Pattern TARGET = Pattern.compile(
-            "(replica|coordinator|feed)-[0-9]+|replicas?|leader|follower|quorum|coordinators|feed|all|" + EACH);
+            "(replica|coordinator|feed|gateway)-[0-9]+|replicas?|all-but-one|leader|follower|quorum|coordinators|feed|gateway|all|" + EACH);
     private static final Set<FaultKind> ONLY_OBSERVED = Set.of(FaultKind.CRASH, FaultKind.ISOLATE);
 
     static Step parse(String text) {
@@ -43,8 +46,9 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
         require(words.group(4) != null, "say how long the fault lasts, as in 'for 5s'");
         boolean needsAmount = kind == FaultKind.DELAY || kind == FaultKind.CLOCK_STEP;
         require(needsAmount == (words.group(6) != null), "delay and clock-step, and only they, take 'by AMOUNT'");
+        boolean pausesArchive = kind == FaultKind.PAUSE && targets.equals(List.of(ARCHIVE));
         for (String target : targets) {
-            require(TARGET.matcher(target).matches(), "'" + target + "' is no target");
+            require(pausesArchive || TARGET.matcher(target).matches(), "'" + target + "' is no target");
             require(kind != FaultKind.STALL || target.startsWith("replica"), "only replicas import");
         }
         Duration amount = needsAmount ? Units.duration(words.group(6)) : Duration.ZERO;
@@ -61,6 +65,10 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
 
     boolean pausesLedger() {
         return targets.contains(LEDGER);
+    }
+
+    boolean pausesArchive() {
+        return targets.contains(ARCHIVE);
     }
 
     Step later(Duration by) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
@@ -33,7 +34,7 @@ final class Testbed implements AutoCloseable {
         clocks = schedule.has(FaultKind.CLOCK_STEP)
                 ? new WallClocks(settings.directory().resolve("clocks"))
                 : null;
-        fleet = LocalFleet.open(settings.withOwnAddresses().with(Role.REPLICA, "--drills"));
+        fleet = LocalFleet.open(settings.withOwnAddresses().withGateway().with(Role.REPLICA, "--drills"));
         api = new ApiClient(fleet.credentials());
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
@@ -61,6 +62,11 @@ final class Testbed implements AutoCloseable {
 
     LocalFleet fleet() {
         return fleet;
+    }
+
+    /** The nodes that clients ask. */
+    List<LocalNode> fronts() {
+        return Stream.concat(fleet.nodes(Role.REPLICA).stream(), fleet.nodes(Role.GATEWAY).stream()).toList();
     }
 
     ApiClient api() {

@@ -77,6 +77,12 @@ final class Volumes {
         };
     }
 
+    /** Covers a folder with an empty one that takes no writes. */
+    Undo hide(Path folder) throws IOException, InterruptedException {
+        sandbox.change("mount", "-t", "tmpfs", "-o", "ro", "tmpfs", folder);
+        return () -> sandbox.change("umount", "--lazy", folder);
+    }
+
     /** From now on nothing reaches the disk, and what was not synced is lost. */
     void cutPower(Path data) throws IOException {
         try (Arena arena = Arena.ofConfined();

@@ -52,7 +52,7 @@ final class Conditions {
 
     /** When a healed node was seen to take part again, or {@link Fault#NEVER}. */
     static long backAt(Run run, Fault fault, String node) {
-        return NodeRole.of(node) == NodeRole.REPLICA
+        return NodeRole.of(node).isFront()
                 ? run.firstAnswer(node, fault.endMicros(node))
                 : fault.readyMicros().getOrDefault(node, Fault.NEVER);
     }
@@ -145,10 +145,15 @@ final class Conditions {
                 .count();
     }
 
-    /** When the fleet may be unable to answer. Neither the feed nor a shared stall of imports is a reason. */
+    /**
+     * When the fleet may be unable to answer. Neither the feed nor a shared stall of imports is a reason. Nor is the
+     * archive alone, since a run's history must fit the fleet's disks if the archive is to be taken away.
+     */
     List<Period> readsMayFail() {
-        return when(moment -> quorumInDoubt(moment)
-                || impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL) >= log.replicas());
+        return when(moment -> {
+            long replicas = impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL);
+            return quorumInDoubt(moment) || replicas >= log.replicas() || (replicas > 0 && faulty(NodeRole.ARCHIVE, moment));
+        });
     }
 
     private boolean quorumInDoubt(long moment) {

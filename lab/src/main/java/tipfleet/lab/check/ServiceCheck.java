@@ -91,7 +91,7 @@ final class ServiceCheck {
             if (fault.kind() == FaultKind.CLOCK_STEP) {
                 continue;
             }
-            for (String replica : fault.nodes(NodeRole.REPLICA)) {
+            for (String replica : fault.fronts()) {
                 long back = Math.min(Conditions.backAt(run, fault, replica), nextFaultOrEnd(run, fault, replica));
                 Period away = new Period(fault.endMicros(replica), back);
                 slowest.merge(fault.kind(), away.length(), Math::max);
@@ -105,7 +105,7 @@ final class ServiceCheck {
         if (!slowest.isEmpty()) {
             List<String> times = new ArrayList<>();
             slowest.forEach((kind, time) -> times.add(kind + " " + Times.span(time)));
-            findings.add("the slowest return of a replica after " + String.join(", ", times));
+            findings.add("the slowest return of a replica or gateway after " + String.join(", ", times));
         }
     }
 

@@ -34,6 +34,10 @@ public record Fault(
         return startMicros <= atMicros && atMicros < endMicros(node) && nodes.contains(node);
     }
 
+    public List<String> fronts() {
+        return nodes.stream().filter(node -> NodeRole.of(node).isFront()).toList();
+    }
+
     public List<String> nodes(NodeRole role) {
         return nodes.stream().filter(node -> NodeRole.of(node) == role).toList();
     }

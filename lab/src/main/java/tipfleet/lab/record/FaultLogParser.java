@@ -121,7 +121,7 @@ public final class FaultLogParser {
 
     private void begin(FaultKind kind, List<String> nodes, long micros) {
         for (String node : nodes) {
-            if (NodeRole.of(node) == NodeRole.REPLICA && !addresses.containsValue(node)) {
+            if (NodeRole.of(node).isFront() && !addresses.containsValue(node)) {
                 throw new IllegalArgumentException("no 'node' line gives the URL or host of " + node);
             }
         }

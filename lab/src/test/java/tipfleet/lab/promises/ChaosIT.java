@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.chaos.Sandbox;
 
-/** A short {@code tipfleet chaos} run . For root, every kill is a power loss. A failed run's folder is kept, with its logs and timeline. */
+/** A short {@code tipfleet chaos} run. For root, every kill is a power loss. A failed run's folder is kept, with its logs and timeline. */
 @Tag("tools")
 @Tag("alone")
 class ChaosIT {
@@ -20,6 +20,8 @@ class ChaosIT {
             stall replica for 4s + 0s delay follower for 4s by 100ms
             mute replica for 4s + 0s old-disk follower for 0s
             stop leader for 0s + 0s wipe feed for 0s + 0s damage replica for 0s
+            pause all-but-one for 5s
+            partition gateway,replica for 3s + 0s pause archive for 4s
             pause ledger + 0s kill all for 0s
             """;
 
@@ -47,7 +49,7 @@ class ChaosIT {
 
         assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
         assertThat(chaos.out()).doesNotContain("UNTESTED").contains("by the logs of 3 replicas");
-        assertThat(run.resolve("timeline.html")).content().contains(" 7 nodes: serving");
+        assertThat(run.resolve("timeline.html")).content().contains(" 8 nodes: serving");
         Launcher.Result again = Launcher.run("check", run.resolve("record"));
         assertThat(again.status()).isZero();
         assertThat(chaos.out()).startsWith(again.out());
