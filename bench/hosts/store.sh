@@ -1,7 +1,7 @@
 # shellcheck shell=bash disable=SC2154
 # The archive of a benchmark on many hosts: SeaweedFS, with one copy of each object. Sourced by `host`.
 export AWS_ACCESS_KEY_ID=bench AWS_REGION=us-east-1
-AWS_SECRET_ACCESS_KEY=$(sha256sum <"$credentials_root/ca.pem" | cut -c1-40)
+AWS_SECRET_ACCESS_KEY=$(sha256sum <"$credentials/ca.pem" | cut -c1-40)
 export AWS_SECRET_ACCESS_KEY
 
 # Every host with data is a door to the same bucket.
@@ -29,5 +29,5 @@ run_store() {
 await_bucket() {
   local put=(curl -s -m 20 -o /dev/null -X PUT --aws-sigv4 "aws:amz:$AWS_REGION:s3"
     -u "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD')
-  until "${put[@]}" "$s3_endpoint/bench" && "${put[@]}" -f -d ready "$s3_endpoint/bench/ready"; do sleep 1; done
+  until "${put[@]}" "$s3_endpoint/bench" && "${put[@]}" -f -d ready "$s3_endpoint/bench/ready/$host"; do sleep 1; done
 }
