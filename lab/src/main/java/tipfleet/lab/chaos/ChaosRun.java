@@ -98,8 +98,7 @@ public final class ChaosRun {
     }
 
     private List<LocalNode> underLoad(Publisher ledger, RecordWriter record) throws IOException, InterruptedException {
-        List<URI> fronts =
-                testbed.fronts().stream().map(LocalNode::url).toList();
+        List<URI> fronts = testbed.fronts().stream().map(LocalNode::url).toList();
         Supervisor supervisor = new Supervisor(testbed, log);
         Injector injector = new Injector(sandbox, settings.schedule(), testbed, supervisor, log);
         List<LocalNode> unready = supervisor.awaitAllReady(START_PATIENCE);

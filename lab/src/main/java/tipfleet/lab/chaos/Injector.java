@@ -76,7 +76,8 @@ final class Injector {
     void hideArchive(Duration length) throws IOException, InterruptedException {
         List<String> archive = List.of(Step.ARCHIVE);
         LOG.info("pause {}", archive);
-        Undo undo = testbed.volumes().hide(testbed.fleet().settings().directory().resolve(Step.ARCHIVE));
+        Undo undo =
+                testbed.volumes().hide(testbed.fleet().settings().directory().resolve(Step.ARCHIVE));
         log.began(FaultKind.PAUSE, archive);
         Thread.sleep(length);
         log.healing(archive);

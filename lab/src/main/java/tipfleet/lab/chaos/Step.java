@@ -28,7 +28,8 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
     private static final Pattern FORM =
             Pattern.compile("(?:([0-9]\\S*) )?([a-z-]+) (\\S+)(?: for (\\S+))?(?: by (-?)(\\S+))?");
     private static final Pattern TARGET = Pattern.compile(
-            "(replica|coordinator|feed|gateway)-[0-9]+|replicas?|all-but-one|leader|follower|quorum|coordinators|feed|gateway|all|" + EACH);
+            "(replica|coordinator|feed|gateway)-[0-9]+|replicas?|all-but-one|leader|follower|quorum|coordinators|feed|gateway|all|"
+                    + EACH);
     private static final Set<FaultKind> ONLY_OBSERVED = Set.of(FaultKind.CRASH, FaultKind.ISOLATE);
 
     static Step parse(String text) {

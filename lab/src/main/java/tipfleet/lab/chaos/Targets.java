@@ -34,7 +34,8 @@ final class Targets {
             case "coordinators" -> free(Role.COORDINATOR);
             case "feed" -> free(Role.FEED);
             case "gateway" -> free(Role.GATEWAY);
-            case "all-but-one" -> some(free(Role.REPLICA), Math.max(0, free(Role.REPLICA).size() - 1), random);
+            case "all-but-one" ->
+                some(free(Role.REPLICA), Math.max(0, free(Role.REPLICA).size() - 1), random);
             case "replica" -> some(free(Role.REPLICA), 1, random);
             case "leader" -> leader();
             case "follower" -> followers(1, random);

@@ -66,7 +66,8 @@ final class Testbed implements AutoCloseable {
 
     /** The nodes that clients ask. */
     List<LocalNode> fronts() {
-        return Stream.concat(fleet.nodes(Role.REPLICA).stream(), fleet.nodes(Role.GATEWAY).stream()).toList();
+        return Stream.concat(fleet.nodes(Role.REPLICA).stream(), fleet.nodes(Role.GATEWAY).stream())
+                .toList();
     }
 
     ApiClient api() {

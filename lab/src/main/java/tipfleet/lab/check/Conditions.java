@@ -152,7 +152,9 @@ final class Conditions {
     List<Period> readsMayFail() {
         return when(moment -> {
             long replicas = impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL);
-            return quorumInDoubt(moment) || replicas >= log.replicas() || (replicas > 0 && faulty(NodeRole.ARCHIVE, moment));
+            return quorumInDoubt(moment)
+                    || replicas >= log.replicas()
+                    || (replicas > 0 && faulty(NodeRole.ARCHIVE, moment));
         });
     }
 

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import tipfleet.lab.record.Fault;
 import tipfleet.lab.record.FaultKind;
-import tipfleet.lab.record.NodeRole;
 
 /** A fleet that refused everything would keep P1 to P3. This check is the one that it fails. */
 final class ServiceCheck {

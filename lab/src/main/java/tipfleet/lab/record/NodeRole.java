@@ -23,6 +23,7 @@ public enum NodeRole {
                 .filter(role -> node.startsWith(role.name().toLowerCase(Locale.ROOT)))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
-                        "the name '%s' must begin with replica, coordinator, feed, gateway, archive or ledger".formatted(node)));
+                        "the name '%s' must begin with replica, coordinator, feed, gateway, archive or ledger"
+                                .formatted(node)));
     }
 }
