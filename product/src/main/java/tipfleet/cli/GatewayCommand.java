@@ -74,12 +74,8 @@ final class GatewayCommand implements Callable<Integer> {
             description = "Clients' connections; further ones are refused.")
     private int connections;
 
-    @Option(
-            names = "--idle-timeout",
-            defaultValue = "620s",
-            paramLabel = "TIME",
-            description = "When an idle connection is closed. Keep it above that of any balancer in front.")
-    private Duration idleTimeout;
+    @Mixin
+    private IdleTimeoutOption idle;
 
     @Option(
             names = "--drain-time",
@@ -93,7 +89,7 @@ final class GatewayCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Priorities.lowerCompiler();
         int loops = threads == null ? Runtime.getRuntime().availableProcessors() : threads;
-        var settings = new GatewaySettings(host, port, loops, connections, idleTimeout, drainTime);
+        var settings = new GatewaySettings(host, port, loops, connections, idle.timeout(), drainTime);
         ListWatch list = replicas.hasUrls() ? new ListWatch(replicas::read) : null;
         ReplicaUrls.Share share = replicas.share();
         Seats seats = seats();

@@ -20,6 +20,9 @@ public final class ReplicaOptions {
     private static final long LEAST_DISK_BUDGET = 20_000_000;
 
     @Mixin
+    private IdleTimeoutOption idle;
+
+    @Mixin
     private CoordinatorsOption coordinators;
 
     @Option(
@@ -89,6 +92,7 @@ public final class ReplicaOptions {
                 new ImportPlan.Limits(ImportPlan.Limits.DEFAULT.blocksAhead(), retainedBytes),
                 store.withDisk(
                         diskBudget == null ? StoreSettings.MOST_OF_THE_VOLUME : checkedBudget(diskBudget), minFreeDisk),
+                idle.timeout(),
                 drainTime,
                 drills || stallOneIn > 0 ? new ReplicaSettings.Drills(stallOneIn, stall) : null);
     }

@@ -21,6 +21,7 @@ import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.Network;
+import tipfleet.serving.http.QueryLimits;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.store.StoreSettings;
 import tools.jackson.databind.JsonNode;
@@ -71,6 +72,7 @@ class JoiningIT {
                 fleet.coordinators(),
                 ImportPlan.Limits.DEFAULT,
                 StoreSettings.DEFAULT,
+                QueryLimits.DEFAULT.idleTimeout(),
                 Duration.ZERO,
                 null);
     }

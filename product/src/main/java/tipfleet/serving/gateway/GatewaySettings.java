@@ -24,9 +24,6 @@ public record GatewaySettings(
         require("--port", port, 0, MAX_PORT);
         require("--threads", threads, 1, MAX_THREADS);
         require("--max-connections", connections, 1, MAX_CONNECTIONS);
-        if (!idleTimeout.isPositive()) {
-            throw new SetupException("--idle-timeout must be more than 0");
-        }
     }
 
     public static GatewaySettings onLoopback(int port) {

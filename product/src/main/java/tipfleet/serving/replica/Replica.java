@@ -97,7 +97,7 @@ public final class Replica implements AutoCloseable {
         queries = QueryPort.start(
                 settings.id(),
                 new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
-                QueryLimits.DEFAULT,
+                QueryLimits.DEFAULT.withIdleTimeout(settings.idleTimeout()),
                 network,
                 QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT),
                 loops.queries());

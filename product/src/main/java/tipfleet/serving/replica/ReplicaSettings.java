@@ -10,6 +10,7 @@ import tipfleet.storage.store.StoreSettings;
 /**
  * Everything that an operator decides about a replica.
  *
+ * @param idleTimeout when a client's idle connection is closed
  * @param drainTime how long to keep answering after turning unready, so that balancers can move away
  * @param drills null in production
  */
@@ -22,6 +23,7 @@ public record ReplicaSettings(
         ImportPlan.Limits retention,
         StoreSettings store,
 
+        Duration idleTimeout,
         Duration drainTime,
         @Nullable Drills drills) {
 
