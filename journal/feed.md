@@ -1,5 +1,7 @@
 # The feed
 
+Any number of feeds take posts, keep no state but their files, and wait for neither a replica nor the archive.
+
 ## Knowing old blocks without keeping state
 
 Posting any known block again must give 202, and a known hash with other content must be refused, even at a new height.
@@ -7,15 +9,34 @@ The coordinator remembers only its tree and the last 64 settled blocks, and the 
 
 | Option | Cost |
 | --- | --- |
-| An index at the feed, rebuilt from a replica's settled log | It grows by 43,200 entries a day, and a wiped feed must read all of it before it takes a block. |
-| Ask replicas about every hash that the chain does not know | One round trip for each new block, and no publishing while no replica has all of history. |
+| An index at the feed | It grows by 43,200 entries a day, and a wiped feed must read all of it before it takes a block. |
+| Ask replicas about every hash that the chain does not know (0.4.0) | No publishing while the feed's four sinks are away. With the feed cut from 7 of 8 replicas, the tip stood until the cut healed. |
+| Ask the archive, and replicas in its place, for at most 250 ms (chosen) | A reused ancient hash is taken if it is posted while nobody answers. |
 
-We built only the second. The feed asks its four sinks at once and takes the first answer, so a paused one costs nothing.
-When none can answer, it gives 503 rather than guess: registering a reused hash would give one name two contents.
+0.4.0 gave 503 rather than guess. That guarded against a publisher's bug, which no promise covers, by breaking P4 under a
+partition, which one does. Only a block that hangs from nothing in the tree still waits for a replica, which alone knows
+whether it was abandoned.
 
-One case needed care. A replica can still have a block that was never served and that the coordinator has dropped. Calling
-that "known" would leave its child with `unknown_parent` for ever. Such a block hangs from the tree, as no settled block
-does, so the feed registers it again.
+## Several feeds
+
+The log already decided every post, so a second feed needed no agreement of its own. What was missing was knowledge of
+who is alive. A twin under one name displaced the first feed's subscription without telling it; the first then went on
+accepting posts on a frozen chain, and deleted their only copies 20 s later.
+
+One heartbeat, answered by the leader, now does five jobs. It keeps a name with its holder. It lists the feed's files, so only
+live copies count. Its answer lists the blocks that no feed has. A missing answer makes the feed unready. And followers hear it
+too, so one takes over when only the leader is cut from the feed: 2.6 s, against 5.4 s when that waited for the link to close.
+
+Deleting was turned round as well. A file used to go unless the chain named it; now it stays unless the archive has it or the
+feed saw it lose. A stale chain can then cost only a needless upload.
+
+| When to upload | |
+| --- | --- |
+| At registration | It would be a second copy sooner, but it shares the feed's link with the relay just when the tip waits, and leaves blocks that were never served in the archive for good. |
+| When the block is chosen as the tip (chosen) | Until then the publisher has the second copy. |
+
+Publishers hedge, since a feed whose machine has lost power closes no connection. With small blocks on one machine, the tip stood
+still for 1.0 s when the feed in use was paused, and 0.14 s when it was killed (one run each).
 
 ## Order: sync, offer, register
 
@@ -23,14 +44,14 @@ A 202 promises a durable copy, so the file is synced before the coordinator hear
 registering, because replicas ask the moment they hear. The feed leaves every verdict but a conflict to the coordinator,
 as its own copy of the chain can come from a deposed leader. The price is that a refused block is written and deleted.
 
-A registration whose answer is lost may still commit, so files are kept for 20 s after a post or a restart, whatever the
-chain says.
+A registration whose answer is lost may still commit, so a file that no chain has named is left alone for 20 s after a post or a
+restart.
 
 ## `?wait=tip` answered too early
 
 The first version answered when the tip's log entry committed. The fork test with real processes failed on its second
 block: under leases the entry commits before the handover, and a read sent after the 202 still named the old tip. The feed
-first waited the longest possible lead, 250 ms. Now the leader says how long is left, and the feed waits that.
+first waited the longest possible lead, 250 ms. Now the leader says when a poll has proved the tip.
 
 An abandoned block gets 202 with `"status": "abandoned"`, since the publisher's question is whether it may drop the block.
 
@@ -96,14 +117,9 @@ block after a start. On two cores the first took 1.9 s twice. Nothing was change
 
 ## Coordinators that go back
 
-The feed ignores an older chain from an earlier term, because a deposed leader's would make it delete files and call
-blocks abandoned. Coordinators on old disks look the same, and a feed that had kept running then refused every block for good.
-
-| Option | |
-| --- | --- |
-| Believe it after some seconds, as replicas do | Their grants rest on quorum rounds; the feed's copy does not. A leader with a stuck disk claims to lead for as long as it is stuck. |
-| A new message that asks for a quorum round | A coordinator of the last release cannot read it. |
-| Register a block that is always refused, and wait for the verdict (chosen) | Only a real leader can commit it. It costs one log entry. |
+A deposed leader's older chain would make the feed call blocks abandoned, and coordinators on old disks used to look the same.
+0.4.0 told them apart by registering a block that is always refused, which only a real leader can commit. Terms now rise with
+each generation, so the feed just waits 10 s before it follows a lower one.
 
 ## Bad input
 
