@@ -255,17 +255,23 @@ paths:
       operationId: publishBlock
       tags: [feed]
       security: [token: []]
-      summary: Publishes a block, which becomes the ledger's head if it is new
+      summary: Publishes a block, which becomes the ledger's head unless it is spent or to be staged
       parameters:
         - name: wait
           in: query
           description: Answer only when the block or a successor is the tip.
           schema: {type: string, enum: [tip]}
+        - {name: head, in: query, description: False stages the block., schema: {type: boolean, default: true}}
+        - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
+        - {name: safe, in: query, description: The ledger's safe height as of this block., schema: {$ref: '#/components/schemas/Count'}}
+        - {name: finalized, in: query, description: The ledger's finalized height as of this block., schema: {$ref: '#/components/schemas/Count'}}
+        - {name: stateFrom, in: query, description: The first height at which every account is known., schema: {$ref: '#/components/schemas/Count'}}
       requestBody:
         required: true
         content:
           application/json: {schema: {$ref: '#/components/schemas/PublishedBlock'}}
           application/vnd.tipfleet.block: {}
+          application/vnd.tipfleet.branch: {}
       responses:
         '202':
           description: Stored at the feed and registered. Posting a known block again is also 202.
@@ -277,12 +283,12 @@ paths:
                 properties:
                   height: {$ref: '#/components/schemas/Count'}
                   hash: {$ref: '#/components/schemas/Hash'}
-                  status: {type: string, enum: [accepted, tip, abandoned]}
+                  status: {type: string, enum: [accepted, staged, tip, abandoned]}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '409':
           $ref: '#/components/responses/Rejected'
-          description: The code is unknown_parent, conflicting_block or fork_too_deep.
+          description: The code is unknown_parent, conflicting_block, fork_too_deep, head_moved or too_many_staged.
         '413': {$ref: '#/components/responses/Rejected'}
         '429': {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -300,18 +306,22 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [head, tip, finalHeight, blocks, missing]
+                required: [head, tip, finalHeight, blocks, staged, missing]
                 properties:
                   head: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
                   tip: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
                   finalHeight: {type: integer, description: No fork replaces a block at or below it.}
                   stateFrom: {type: integer, description: "The first height at which every account is known, or 0."}
                   blocks:
-                    description: The newest final block and every block that is not settled, oldest first.
+                    description: The newest final block and every spent block that is not settled, parents first.
+                    type: array
+                    items: {$ref: '#/components/schemas/Header'}
+                  staged:
+                    description: The blocks that have not been the head and have no descendant that has, parents first.
                     type: array
                     items: {$ref: '#/components/schemas/Header'}
                   missing:
-                    description: Blocks whose bytes the feed has lost. Post them again.
+                    description: Unserved blocks that no live feed has. Post them again with head=false.
                     type: array
                     items: {$ref: '#/components/schemas/Hash'}
         '401': {$ref: '#/components/responses/Rejected'}

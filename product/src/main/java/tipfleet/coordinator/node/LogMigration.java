@@ -117,8 +117,7 @@ final class LogMigration {
                 copy.tip(),
                 next,
                 copy.settledCount(),
-                copy.recentSettled(),
-                0);
+                copy.recentSettled());
     }
 
     private boolean isCurrent(MoveTip move) {

@@ -39,7 +39,6 @@ import tipfleet.protocol.ledger.Hash;
  * @param lastFork the order of the newest head that did not descend from the one before. While it stays the same, the head's
  *     branch only grows
  * @param recentSettled the last entries of the settled log, which has {@code settledCount} in all
- * @param replicas how many the coordinator knew when the head was registered, for one that has lost its roster
  */
 public record Chain(
         long version,
@@ -49,9 +48,8 @@ public record Chain(
         @Nullable Tip tip,
         long lastFork,
         long settledCount,
-        List<Settled> recentSettled,
-        int replicas) {
-    public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of(), 0);
+        List<Settled> recentSettled) {
+    public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
     static final int MAX_DEAD_BLOCKS = 128;
@@ -101,7 +99,7 @@ public record Chain(
      */
     public Chain inGeneration(int generation) {
         long next = Math.max(version + 1, Terms.of(generation, 0));
-        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled, replicas);
+        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled);
     }
 
     /** Looks in the tree. */
@@ -213,8 +211,7 @@ public record Chain(
     /** Applies an event that {@link PostRules} allowed or {@link #moveTip} made, at this version. */
     public Chain apply(ChainEvent event) {
         return switch (event) {
-            case ChainEvent.BlockRegistered(BlockInfo block, Finality given, int known) ->
-                withHead(block, given, known);
+            case ChainEvent.BlockRegistered(BlockInfo block, Finality given) -> withHead(block, given);
             case ChainEvent.BlockStaged(BlockInfo block, Finality given) -> withStaged(block, given);
             case ChainEvent.TipMoved(Hash block, long finalHeight, long applied) ->
                 withTip(block, finalHeight, applied);
@@ -251,11 +248,11 @@ public record Chain(
     private Chain withStaged(BlockInfo block, Finality given) {
         List<Staged> waiting = new ArrayList<>(staged);
         waiting.add(new Staged(block, given.inheriting(finalityOf(block.parent()))));
-        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled, replicas)
+        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled)
                 .forgettingDeadBlocks(block);
     }
 
-    private Chain withHead(BlockInfo block, Finality given, int known) {
+    private Chain withHead(BlockInfo block, Finality given) {
         long order = version + 1;
         List<Staged> run = stagedRun(block.parent());
         Hash forkPoint = forkPoint(block);
@@ -272,8 +269,7 @@ public record Chain(
         waiting.removeIf(entry -> run.contains(entry) || entry.hash().equals(block.hash()));
         Root base = root == null ? new Root(block.height() - run.size() - 1, forkPoint, Finality.NONE) : root;
         boolean forks = forks(block);
-        Chain grown = new Chain(
-                order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled, known);
+        Chain grown = new Chain(order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled);
         return forks ? grown.forgettingDeadBlocks(block) : grown;
     }
 
@@ -297,7 +293,7 @@ public record Chain(
                 blocks.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
         List<Staged> waiting =
                 staged.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
-        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, replicas);
+        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled);
     }
 
     private Chain withTip(Hash hash, long finalHeight, long applied) {
@@ -330,7 +326,7 @@ public record Chain(
         int kept = Math.min(settled.size(), Math.clamp(count - applied, RECENT_SETTLED, MAX_RECENT_SETTLED));
         List<Settled> recent = settled.subList(settled.size() - kept, settled.size());
         Tip moved = new Tip(epoch() + 1, next.block(), finalHeight, next.finality());
-        return new Chain(version + 1, base, tree, stagedAmong(survivors), moved, lastFork, count, recent, replicas);
+        return new Chain(version + 1, base, tree, stagedAmong(survivors), moved, lastFork, count, recent);
     }
 
     private List<Staged> stagedAmong(Set<Hash> hashes) {

@@ -8,13 +8,8 @@ public sealed interface ChainEvent {
      * A new head, which may have been staged. Its staged ancestors join the tree with it.
      *
      * @param finality the marks that were posted with it
-     * @param replicas how many the coordinator has on its roster, gone ones included
      */
-    record BlockRegistered(BlockInfo block, Finality finality, int replicas) implements ChainEvent {
-        public BlockRegistered(BlockInfo block, int replicas) {
-            this(block, Finality.NONE, replicas);
-        }
-    }
+    record BlockRegistered(BlockInfo block, Finality finality) implements ChainEvent {}
 
     /** A new block that leaves the head where it is. */
     record BlockStaged(BlockInfo block, Finality finality) implements ChainEvent {}

@@ -142,7 +142,7 @@ public final class ReplicatedState {
             return advance(
                     placement.staged()
                             ? new ChainEvent.BlockStaged(register.block(), placement.finality())
-                            : new ChainEvent.BlockRegistered(register.block(), placement.finality(), 0));
+                            : new ChainEvent.BlockRegistered(register.block(), placement.finality()));
         }
         if (verdict == Verdict.FORK_TOO_DEEP) {
             tooDeepFork = register.block();

@@ -10,6 +10,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
@@ -126,7 +127,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                     apply(
                             placement.staged()
                                     ? new ChainEvent.BlockStaged(block, placement.finality())
-                                    : new ChainEvent.BlockRegistered(block, placement.finality(), 2));
+                                    : new ChainEvent.BlockRegistered(block, placement.finality()));
                 }
                 if (!losesAnswers) {
                     send(new ToFeed.Judged(term, block, placement, verdict));
@@ -157,7 +158,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
 
     /** Registers a block as another feed, or an earlier release, did. */
     synchronized void register(BlockInfo block) {
-        apply(new ChainEvent.BlockRegistered(block, 2));
+        apply(new ChainEvent.BlockRegistered(block, Finality.NONE));
     }
 
     private void apply(ChainEvent event) {

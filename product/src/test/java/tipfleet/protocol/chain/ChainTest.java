@@ -140,8 +140,9 @@ class ChainTest {
     void copySkipsEventsThatItHasAndWaitsAtAGap() {
         BlockInfo first = chain.add(null);
         Chain copy = chain.get();
-        List<ChainEvent> events =
-                List.of(new ChainEvent.BlockRegistered(first, 2), new ChainEvent.BlockRegistered(chain.add(first), 2));
+        List<ChainEvent> events = List.of(
+                new ChainEvent.BlockRegistered(first, Finality.NONE),
+                new ChainEvent.BlockRegistered(chain.add(first), Finality.NONE));
 
         assertThat(new ChainUpdate.Events(0, events).applyTo(copy)).isEqualTo(chain.get());
         assertThat(new ChainUpdate.Events(2, events).applyTo(copy)).isSameAs(copy);

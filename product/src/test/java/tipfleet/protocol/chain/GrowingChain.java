@@ -40,7 +40,7 @@ public final class GrowingChain {
             chain = chain.apply(
                     placement.staged()
                             ? new ChainEvent.BlockStaged(block, placement.finality())
-                            : new ChainEvent.BlockRegistered(block, placement.finality(), 2));
+                            : new ChainEvent.BlockRegistered(block, placement.finality()));
         }
         return verdict;
     }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
@@ -153,7 +154,8 @@ class ImportPlanTest {
     @Test
     void aBlockThatTheStoredChainServedIsNotDiscarded() {
         BlockInfo served = chain.serve(chain.add(null));
-        Chain lostIt = Chain.EMPTY.apply(new ChainEvent.BlockRegistered(chain.block(10, served.parent()), 2));
+        Chain lostIt =
+                Chain.EMPTY.apply(new ChainEvent.BlockRegistered(chain.block(10, served.parent()), Finality.NONE));
 
         assertThat(ImportPlan.of(lostIt, stock(0, served), LIMITS).discard()).isEmpty();
     }

@@ -10,7 +10,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.message.Holdings;
 
 class ImportLogTest {
-    private static final Chain CHAIN = new Chain(1, null, List.of(), List.of(), null, 0, 200, List.of(), 2);
+    private static final Chain CHAIN = new Chain(1, null, List.of(), List.of(), null, 0, 200, List.of());
     private static final Holdings HELD = new Holdings(0, 0, List.of(), true, 0);
 
     private final List<String> lines = new ArrayList<>();
