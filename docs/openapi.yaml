@@ -165,11 +165,16 @@ paths:
     get:
       operationId: streamTips
       tags: [queries]
-      summary: Server-sent events of tips and forks
+      summary: Server-sent events of tips or blocks, forks and marks
       description: >-
-        The data of a `tip` event is a HeaderAnswer, of a `fork` event a ForkAnswer, and of the closing `unavailable`
-        event a Refusal.
+        The data of a `tip`, `block`, `safe`, `finalized` or `following` event is a HeaderAnswer, of a `fork` event a
+        ForkAnswer, of a `lost` event an Absence, and of the closing `unavailable` event a Refusal.
       parameters:
+        - {name: blocks, in: query, description: Send every block in place of tips., schema: {type: string, enum: [all]}}
+        - name: after
+          in: query
+          description: The last block that the client has. Last-Event-ID wins over it.
+          schema: {$ref: '#/components/schemas/BlockText'}
         - {name: Last-Event-ID, in: header, schema: {$ref: '#/components/schemas/BlockText'}}
       responses:
         '200':
@@ -599,13 +604,14 @@ components:
         data: {$ref: '#/components/schemas/Fork'}
     Fork:
       type: object
-      required: [abandoned, commonAncestor]
+      required: [abandoned, commonAncestor, tooOld]
       additionalProperties: false
       properties:
         abandoned: {$ref: '#/components/schemas/BlockName'}
         commonAncestor: {$ref: '#/components/schemas/Ancestor'}
+        tooOld: {type: boolean, description: The abandoned branch is not known as far down as the chain.}
     Ancestor:
-      description: The newest block that both branches have. Null if the client saw the abandoned tip on an earlier connection.
+      description: The newest block that both branches have. Null only with tooOld.
       type: [object, 'null']
       required: [height, hash]
       properties:

@@ -35,6 +35,7 @@ import tipfleet.serving.gateway.ListWatch;
 import tipfleet.serving.gateway.ReplicaUrls;
 import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.replica.Priorities;
+import tipfleet.serving.rpc.WebSocketUpgrade;
 
 @Command(
         name = "gateway",
@@ -99,8 +100,8 @@ final class GatewayCommand implements Callable<Integer> {
             EventLoopGroup group = Transport.eventLoops("gateway", loops);
             open.add(() -> Transport.stop(group));
             TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
-            Gateway gateway =
-                    open.add(new Gateway(settings, network, TipProofs.of(polls), Gateway.Extensions.NONE, group));
+            var extensions = new Gateway.Extensions((_, forwarder) -> forwarder, List.of(new WebSocketUpgrade()));
+            Gateway gateway = open.add(new Gateway(settings, network, TipProofs.of(polls), extensions, group));
             if (list == null) {
                 open.add(RosterLinks.start(
                         network, group.next(), seats, roster -> gateway.setReplicas(share.of(queryPorts(roster)))));

@@ -39,6 +39,11 @@ public interface TipGate {
     /** Whether a query would be answered now. */
     boolean ready();
 
+    /** Whether the ledger has left the tip's chain by a fork that the fleet cannot follow. */
+    default boolean ledgerLost() {
+        return false;
+    }
+
     /** A read met damaged data, and its request was refused. It must not block. */
     void damaged(DamagedDataException cause);
 

@@ -8,6 +8,11 @@ public interface Backend {
     /** Whether a query would be answered now. */
     boolean ready();
 
+    /** Whether the ledger has left the tip's chain by a fork that the fleet cannot follow. */
+    default boolean ledgerLost() {
+        return false;
+    }
+
     /** Frees what it holds. Nothing may be answered afterwards. */
     default void release() {}
 }

@@ -7,7 +7,7 @@ import tipfleet.serving.api.Route;
  * A valid request that needs a tip.
  *
  * @param target the path and the query as the client sent them, in ISO 8859-1
- * @param position where a tip stream stands (see {@link tipfleet.serving.api.Subscription}), and otherwise empty
+ * @param position where a response of several {@link tipfleet.serving.api.Turn}s stands, and otherwise empty
  * @param body empty except for JSON-RPC
  */
 public record Call(Route.Gated route, String target, String position, Bytes body) {

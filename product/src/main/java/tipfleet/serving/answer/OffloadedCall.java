@@ -127,13 +127,13 @@ final class OffloadedCall extends ReadMeter {
     private Outcome read() {
         TipName tip = TipName.of(admitted.tip());
         if (call.isRpc()) {
-            RpcHandler.Reply reply = source.rpc.answer(call.body().array(), admitted);
+            RpcHandler.Reply reply = source.rpc.answer(call.body().array(), call.position(), admitted);
             return new Outcome(
                     reply.namesBlock() ? tip : null,
                     new Answer(Status.of(reply.status()), ByteBuffer.wrap(reply.body())));
         }
         Bodies bodies = new Bodies();
-        return new Outcome(tip, SnapshotAnswers.read(call, admitted, new Queries(bodies), bodies));
+        return new Outcome(tip, SnapshotAnswers.read(call, admitted, source.gate, new Queries(bodies), bodies));
     }
 
     private boolean isCostly(Workers workers) {

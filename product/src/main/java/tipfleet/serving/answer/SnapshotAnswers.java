@@ -6,14 +6,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.AnswerCache;
 import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.EventStream;
 import tipfleet.serving.api.Queries;
 import tipfleet.serving.api.Route;
-import tipfleet.serving.api.Subscription;
 import tipfleet.storage.history.NotCoveredException;
 
 /**
@@ -58,17 +59,17 @@ final class SnapshotAnswers {
     }
 
     /** Any call but JSON-RPC. The body belongs to {@code bodies}. */
-    static Answer read(Call call, Admitted admitted, Queries queries, Bodies bodies) {
+    static Answer read(Call call, Admitted admitted, TipGate gate, Queries queries, Bodies bodies) {
         return call.route() instanceof Route.Query query
                 ? queries.answer(query, admitted)
-                : Subscription.advance(call.position(), admitted, bodies);
+                : EventStream.turn((Route.Stream) call.route(), call.position(), admitted, gate.ledgerLost(), bodies);
     }
 
     private void tryOnLoop(Call call, Admitted admitted, Recipient recipient) {
         Answer answer;
         try {
             meter.readBytes = 0;
-            answer = source.disk.watch(() -> meter.measure(() -> read(call, admitted, queries, bodies)));
+            answer = source.disk.watch(() -> meter.measure(() -> read(call, admitted, source.gate, queries, bodies)));
         } catch (NotCoveredException _) {
             offload(source.waiters, call, admitted, recipient);
             return;

@@ -33,6 +33,11 @@ public final class SnapshotBackend implements Backend {
     }
 
     @Override
+    public boolean ledgerLost() {
+        return source.gate.ledgerLost();
+    }
+
+    @Override
     public boolean ready() {
         return gate.ready() && !source.isHung();
     }

@@ -9,7 +9,7 @@ import tipfleet.storage.store.Snapshot;
 
 /** A block as answers name it. Its text, {@code HEIGHT:HASH}, is the Ledger-Block header and the stream's event id. */
 public record BlockName(long height, Hash hash) {
-    private static final Pattern TEXT = Pattern.compile("([0-9]{1,18}):(0x[0-9a-fA-F]{64})");
+    private static final Pattern TEXT = Pattern.compile("([0-9]{1,18}):(0[xX][0-9a-fA-F]{64})");
 
     public static BlockName of(BlockHeader header) {
         return new BlockName(header.height(), header.hash());

@@ -76,7 +76,9 @@ public final class Bodies {
     public ByteBuffer fork(BlockHeader tip, BlockName abandoned, @Nullable BlockName commonAncestor) {
         beginData(tip).raw("{\"abandoned\":");
         name(abandoned).raw(",\"commonAncestor\":");
-        return name(commonAncestor).raw("}}").finish();
+        return name(commonAncestor)
+                .raw(",\"tooOld\":" + (commonAncestor == null) + "}}")
+                .finish();
     }
 
     /** A true statement about the ledger at that tip, such as "not found". The message must need no escapes. */

@@ -62,6 +62,12 @@ public final class JsonOut {
         return raw(json, 0, json.length);
     }
 
+    JsonOut raw(ByteBuffer json) {
+        int at = claim(json.remaining());
+        json.get(json.position(), bytes, at, json.remaining());
+        return this;
+    }
+
     public JsonOut raw(JsonSpan json) {
         return raw(json.array(), json.offset(), json.length());
     }

@@ -51,7 +51,8 @@ public sealed interface Route {
 
     record Rpc() implements Gated {}
 
-    record Stream() implements Gated {}
+    /** The event stream, for a client that has the chain up to {@code after}. */
+    record Stream(boolean everyBlock, @Nullable BlockName after) implements Gated {}
 
     record Live() implements Ungated {}
 

@@ -50,6 +50,15 @@ public final class Router {
         return method.equals(HttpMethod.OPTIONS) ? new Route.Preflight(allowed) : new Route.WrongMethod(allowed);
     }
 
+    /** The stream for a client that reconnects. Its last event's id is newer than anything in its URL. */
+    public static Route resumed(Route.Stream stream, String lastEventId) {
+        try {
+            return new Route.Stream(stream.everyBlock(), field("Last-Event-ID", lastEventId, Router::blockName));
+        } catch (IllegalArgumentException e) {
+            return Route.Rejected.badRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
     /** A request that came through a forward proxy may name the scheme and host too. */
     public static String withoutAuthority(String target) {
         return target.startsWith("/") ? target : target.replaceFirst("^(?i)https?://[^/?#]*", "");
@@ -61,7 +70,7 @@ public final class Router {
             case "/v1/tip" -> plain(target, new Route.TipHeader());
             case "/v1/blocks" -> blocks(new Parameters(target, "limit", "cursor", "before", "after"));
             case "/v1/accounts" -> balances(new Parameters(target, "address", "height"));
-            case "/v1/stream" -> plain(target, new Route.Stream());
+            case "/v1/stream" -> stream(new Parameters(target, "blocks", "after"));
             case "/rpc" -> new Route.Rpc();
             case "/health/live" -> new Route.Live();
             case "/health/ready" -> new Route.Ready();
@@ -114,6 +123,22 @@ public final class Router {
     private static Route plain(QueryStringDecoder target, Route route) {
         Parameters.requireNone(target);
         return route;
+    }
+
+    private static Route stream(Parameters parameters) {
+        String blocks = parameters.get("blocks", Function.identity());
+        if (blocks != null && !blocks.equals("all")) {
+            throw new IllegalArgumentException("blocks: expected all");
+        }
+        return new Route.Stream(blocks != null, parameters.get("after", Router::blockName));
+    }
+
+    private static BlockName blockName(String text) {
+        BlockName name = BlockName.parse(text);
+        if (name == null) {
+            throw new IllegalArgumentException("expected a block's height, a colon and its hash");
+        }
+        return name;
     }
 
     private static Route balances(Parameters parameters) {

@@ -8,6 +8,8 @@ public enum Status {
     CONTINUE(HttpResponseStatus.CONTINUE),
     OK(HttpResponseStatus.OK),
     NO_CONTENT(HttpResponseStatus.NO_CONTENT),
+    /** Never sent to a client. It marks a JSON-RPC answer that is a {@link Turn}. */
+    PARTIAL(HttpResponseStatus.PARTIAL_CONTENT),
     NOT_MODIFIED(HttpResponseStatus.NOT_MODIFIED),
     BAD_REQUEST(HttpResponseStatus.BAD_REQUEST),
     NOT_FOUND(HttpResponseStatus.NOT_FOUND),

@@ -3,15 +3,18 @@ package tipfleet.serving.http;
 import io.netty.channel.socket.DuplexChannel;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
-import tipfleet.serving.answer.TipName;
-import tipfleet.serving.api.Answer;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.api.EventStream;
 import tipfleet.serving.api.Route;
+import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
-import tipfleet.serving.api.Subscription;
+import tipfleet.serving.api.Turn;
 
 /**
  * Takes one client's requests to the backend, several at a time, and sends their responses in order. Its event loop owns
@@ -49,10 +52,7 @@ final class ClientConnection {
     private boolean abandoned;
     private int heldBytes;
 
-    /** Set while the connection carries a tip stream. */
-    private @Nullable String streamPosition;
-
-    private boolean streamIsDue;
+    private @Nullable OpenResponse open;
 
     /** A {@code surplus} connection is over the limit, and gets one refusal. */
     ClientConnection(DuplexChannel channel, RequestDecoder decoder, Dispatcher dispatcher, boolean surplus) {
@@ -78,7 +78,7 @@ final class ClientConnection {
     }
 
     void inputEnded() {
-        if (state == State.ENDED || streamPosition != null) {
+        if (state == State.ENDED || (open != null && open.isEventStream())) {
             channel.close();
             return;
         }
@@ -113,7 +113,7 @@ final class ClientConnection {
         serving = false;
         if (!writer.hasRoom()) {
             requests.backOff();
-        } else if (state == State.OPEN && requests.isEmpty() && requests.isEnding() && streamPosition == null) {
+        } else if (state == State.OPEN && requests.isEmpty() && requests.isEnding() && open == null) {
             end();
         }
         requests.resumeIfRoom();
@@ -122,8 +122,7 @@ final class ClientConnection {
 
     /** Parks it if a request for a tip would be started now. Health checks and streams are never held back. */
     boolean tryPark() {
-        boolean parks =
-                state == State.OPEN && !surplus && streamPosition == null && writer.hasRoom() && requests.nextIsGated();
+        boolean parks = state == State.OPEN && !surplus && open == null && writer.hasRoom() && requests.nextIsGated();
         if (parks) {
             state = State.PARKED;
         }
@@ -160,37 +159,70 @@ final class ClientConnection {
         }
     }
 
-    void writeAnswer(PendingRequest pending, @Nullable TipName tip, Answer answer) {
-        if (!(pending.request.route() instanceof Route.Stream)) {
-            dispatcher.responses.answer(writer, pending, tip, answer);
+    /** Passes the answer on, compressed if it is large and the client takes gzip. */
+    void encode(PendingRequest pending, Outgoing plain, Consumer<Outgoing> then) {
+        Gzip gzip = open != null ? open.gzip : Gzip.forAnswer(pending.request, plain);
+        if (gzip == null) {
+            then.accept(plain);
             return;
         }
-        if (streamPosition == null) {
-            dispatcher.responses.streamHead(writer, pending, tip);
+        // A small last part may be borrowed, so it is done here and now.
+        boolean taken = plain.bytes().remaining() > Recipient.PIECE_BYTES
+                && port.compressors.offer(plain.bytes().remaining(), () -> {
+                    if (pending.isWaiting()) {
+                        Outgoing compressed = plain.compressed(gzip, Deflater.BEST_SPEED);
+                        dispatcher.execute(() -> then.accept(compressed));
+                    }
+                });
+        if (!taken) {
+            // Better large than late. A body that has begun as gzip must go on so, and is only framed.
+            then.accept(open == null ? plain : plain.compressed(gzip, Deflater.NO_COMPRESSION));
         }
-        if (!pending.request.headOnly()) {
-            Subscription.Turn turn = Subscription.Turn.of(answer);
-            streamPosition = turn.position();
-            writer.body(turn.events());
-            if (dispatcher.isStopping()) {
+    }
+
+    void writeAnswer(PendingRequest pending, Outgoing answer) {
+        Turn turn = answer.turn();
+        if (open == null && turn == null) {
+            dispatcher.responses.answer(writer, pending, answer);
+        } else if (open == null) {
+            // The response has no length, and ends with the connection.
+            pending.last = true;
+            requests.seal();
+            requests.cancelAll();
+            dispatcher.responses.openHead(writer, pending, answer.tip(), answer.gzip() != null);
+            if (!pending.request.headOnly()) {
+                open = new OpenResponse(pending.request, answer.gzip());
+                writeAnswer(pending, answer);
+            }
+        } else if (answer.status() != Status.OK) {
+            drop("unfinished_result");
+        } else {
+            writer.body(answer.bytes());
+            if (turn == null) {
+                open = null;
+            } else if (open.isEventStream() && dispatcher.isStopping()) {
                 endStream(Refusals.STOPPING);
+            } else {
+                open.took(turn);
             }
         }
     }
 
     void writeRefusal(PendingRequest pending, Refused refused) {
         port.metrics.refused(refused);
-        if (streamPosition == null) {
+        if (open == null) {
             dispatcher.responses.refusal(writer, pending, refused);
-        } else {
+        } else if (open.isEventStream()) {
             endStream(refused);
+        } else if (!open.outlivesRefusal()) {
+            drop("unfinished_result");
         }
     }
 
-    /** Brings a stream up to date. A turn that is under way may be too early, so another follows it. */
+    /** Gives an open response its next turn. */
     void wake() {
-        if (streamPosition != null) {
-            streamIsDue = true;
+        if (open != null) {
+            open.wake();
             serve();
         }
     }
@@ -198,7 +230,7 @@ final class ClientConnection {
     /** Answers the requests that have arrived, and then ends. */
     void finish() {
         requests.seal();
-        if (streamPosition != null) {
+        if (open != null && open.isEventStream()) {
             requests.cancelAll();
             endStream(Refusals.STOPPING);
         } else if (state == State.ENDED) {
@@ -240,7 +272,7 @@ final class ClientConnection {
     /** Lets go of everything, as the socket is closing. */
     void forget() {
         state = State.ENDED;
-        streamPosition = null;
+        open = null;
         requests.seal();
         requests.cancelAll();
         writer.forget();
@@ -264,9 +296,8 @@ final class ClientConnection {
         if (state != State.OPEN || !writer.hasRoom()) {
             return false;
         }
-        if (streamIsDue && streamPosition != null && requests.isEmpty()) {
-            streamIsDue = false;
-            requests.add(new PendingRequest(this, ParsedRequest.STREAM_TURN, System.nanoTime()));
+        if (open != null && requests.isEmpty() && open.takeDue()) {
+            requests.add(new PendingRequest(this, open.request, System.nanoTime()));
         }
         PendingRequest pending = requests.startNext();
         if (pending == null) {
@@ -285,10 +316,14 @@ final class ClientConnection {
     }
 
     private String position(ParsedRequest request) {
-        if (streamPosition != null) {
-            return streamPosition;
+        if (open != null) {
+            return open.position();
         }
-        return request.route() instanceof Route.Stream ? Subscription.firstPosition(request.known()) : "";
+        return switch (request.route()) {
+            case Route.Stream stream -> EventStream.firstPosition(stream);
+            case Route.Rpc _ -> RpcHandler.IN_PARTS;
+            default -> "";
+        };
     }
 
     private void sendFinished() {
@@ -311,7 +346,7 @@ final class ClientConnection {
     }
 
     private void endStream(Refused refused) {
-        streamPosition = null;
+        open = null;
         dispatcher.responses.streamEnd(writer, refused);
     }
 
@@ -322,7 +357,7 @@ final class ClientConnection {
         if (state == State.ENDED || (surplus && requests.isEmpty())) {
             return Patience.Wait.CLOSING;
         }
-        if (streamPosition != null || !requests.isEmpty()) {
+        if (open != null || !requests.isEmpty()) {
             return Patience.Wait.NOTHING;
         }
         return requests.midRequest() ? Patience.Wait.REST_OF_REQUEST : Patience.Wait.NEXT_REQUEST;

@@ -204,6 +204,7 @@ final class Dispatcher {
     }
 
     void wakeStreams() {
+        responses.setLedgerLost(backend.ledgerLost());
         List.copyOf(connections).forEach(ClientConnection::wake);
         tell(Upgrade.Event.WAKE);
         if (port.draining) {

@@ -40,15 +40,19 @@ final class PendingRequest implements Recipient {
     @Override
     public void answered(@Nullable TipName tip, Answer answer) {
         if (waiting) {
-            int bytes = answer.body().remaining();
-            Answer kept = bytes > PIECE_BYTES || connection.sendsAtOnce(this) ? answer : answer.copy();
-            respond(bytes, out -> connection.writeAnswer(this, tip, kept));
+            boolean kept = answer.body().remaining() > PIECE_BYTES || connection.sendsAtOnce(this);
+            Outgoing plain = Outgoing.of(request.route(), tip, kept ? answer : answer.copy());
+            connection.encode(this, plain, this::send);
         }
     }
 
     @Override
     public void refused(Refused refused) {
         respond(0, out -> connection.writeRefusal(this, refused));
+    }
+
+    private void send(Outgoing answer) {
+        respond(answer.bytes().remaining(), out -> connection.writeAnswer(this, answer));
     }
 
     void respond(int bytes, Consumer<ResponseWriter> write) {

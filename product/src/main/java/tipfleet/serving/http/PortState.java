@@ -4,12 +4,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import tipfleet.runtime.os.LowPriority;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
 
 /** What all the event loops of one port share. Any thread may use it. */
 final class PortState {
+    private static final int COMPRESSOR_NICE = 15;
+
     final QueryLimits limits;
     final RpcHandler rpc;
     final QueryMetrics metrics;
@@ -17,6 +20,9 @@ final class PortState {
 
     /** Apart from all other work, so that a busy server can still be watched. */
     final Workers scrapers = Workers.threads(1, new DefaultThreadFactory("metrics", true));
+
+    /** Compressing takes longer than making an answer, so it gives way to all other work. */
+    final Workers compressors = Workers.threads(2, LowPriority.threads("gzip", COMPRESSOR_NICE));
 
     volatile boolean draining;
 

@@ -140,15 +140,26 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     private ParsedRequest finish(HttpRequest request) {
         Route route = Router.route(request.method(), request.uri());
+        RequestHeaders headers = (RequestHeaders) request.headers();
+        if (route instanceof Route.Stream opened
+                && !headers.get(RequestHeaders.LAST_EVENT_ID, "").isEmpty()) {
+            route = Router.resumed(opened, headers.get(RequestHeaders.LAST_EVENT_ID));
+        }
         boolean stream = route instanceof Route.Stream;
         boolean last =
                 stream || !request.protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(request);
-        String known = request.headers().get(stream ? RequestHeaders.LAST_EVENT_ID : HttpHeaderNames.IF_NONE_MATCH);
+        String known = headers.get(HttpHeaderNames.IF_NONE_MATCH);
         Bytes content = body == null ? Bytes.EMPTY : Bytes.wrap(body.toByteArray());
         boolean headOnly = request.method().equals(HttpMethod.HEAD);
-        boolean wantsEvents = ((RequestHeaders) request.headers()).acceptsEvents();
         return new ParsedRequest(
-                route, Router.withoutAuthority(request.uri()), headOnly, last, known, wantsEvents, content);
+                route,
+                Router.withoutAuthority(request.uri()),
+                headOnly,
+                last,
+                known,
+                headers.acceptsEvents(),
+                headers.acceptEncoding(),
+                content);
     }
 
     private void rejectBody(List<Object> out) {

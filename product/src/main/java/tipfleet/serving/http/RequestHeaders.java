@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps only the headers that the decoder or the server reads. A limit in bytes alone would let 8 KB of tiny headers
@@ -43,6 +44,7 @@ final class RequestHeaders extends DefaultHttpHeaders {
 
     private int hosts;
     private boolean acceptsEvents;
+    private @Nullable String acceptEncoding;
 
     /** The protocol that the request asks to change to, in lower case, or else nothing. */
     static String upgradeOf(HttpRequest request) {
@@ -58,6 +60,12 @@ final class RequestHeaders extends DefaultHttpHeaders {
         return acceptsEvents;
     }
 
+    /** The last such header. */
+    @Nullable
+    String acceptEncoding() {
+        return acceptEncoding;
+    }
+
     @Override
     public HttpHeaders add(CharSequence name, Object value) {
         // Checked even when dropped: "Transfer-Encoding : chunked" must not mean one thing here and another to a proxy.
@@ -68,6 +76,10 @@ final class RequestHeaders extends DefaultHttpHeaders {
         }
         if (HttpHeaderNames.ACCEPT.contentEqualsIgnoreCase(name)) {
             acceptsEvents |= value.toString().contains("text/event-stream");
+            return this;
+        }
+        if (HttpHeaderNames.ACCEPT_ENCODING.contentEqualsIgnoreCase(name)) {
+            acceptEncoding = value.toString();
             return this;
         }
         if (!KEPT.contains(AsciiString.of(name).toLowerCase())) {

@@ -12,12 +12,11 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.answer.TipName;
-import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.EventStream;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
-import tipfleet.serving.api.Subscription;
 
 /**
  * Writes whole HTTP responses. Header lines are encoded once, or once a tip, and none holds a client's text. One event
@@ -27,6 +26,7 @@ final class Responses {
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
     private static final byte[] END_OF_LINE = lines("");
     private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
+    private static final byte[] GZIP = lines("Content-Encoding: gzip", "Vary: Accept-Encoding");
     private static final byte[] CLOSE = lines("Connection: close");
 
     private static final String JSON = "Content-Type: application/json";
@@ -47,6 +47,7 @@ final class Responses {
     private final RpcHandler rpc;
     private final Bodies bodies = new Bodies();
     private @Nullable TipHeaders latest;
+    private boolean ledgerLost;
     private long dateSecond;
     private byte[] date = {};
 
@@ -56,16 +57,30 @@ final class Responses {
     }
 
     /** Only an answer that was admitted just now can say "not modified", so a client's own copy never breaks P2. */
-    void answer(ResponseWriter out, PendingRequest to, @Nullable TipName tip, Answer answer) {
+    void answer(ResponseWriter out, PendingRequest to, Outgoing answer) {
+        TipName tip = answer.tip();
+        Status status = answer.status();
+        byte[] headers;
         if (tip == null) {
-            write(out, to, answer.status(), UNNAMED, answer.body());
-        } else if (answer.status() != Status.OK || to.request.route() instanceof Route.Rpc) {
-            write(out, to, answer.status(), headersOf(tip).untagged, answer.body());
+            headers = UNNAMED;
+        } else if (status != Status.OK || to.request.route() instanceof Route.Rpc) {
+            headers = headersOf(tip).untagged;
         } else {
-            TipHeaders headers = headersOf(tip);
+            headers = headersOf(tip).tagged;
             String known = to.request.known();
-            boolean unchanged = known != null && (known.contains(headers.entityTag) || known.equals("*"));
-            write(out, to, unchanged ? Status.NOT_MODIFIED : Status.OK, headers.tagged, answer.body());
+            if (known != null && (known.contains(headersOf(tip).entityTag) || known.equals("*"))) {
+                status = Status.NOT_MODIFIED;
+            }
+        }
+        ByteBuf head = begin(out, to, status).writeBytes(headers);
+        end(out, to, status, answer.gzip() == null ? head : head.writeBytes(GZIP), answer.bytes());
+    }
+
+    /** While it is set, each answer says so in a header. */
+    void setLedgerLost(boolean lost) {
+        if (lost != ledgerLost) {
+            ledgerLost = lost;
+            latest = null;
         }
     }
 
@@ -76,7 +91,7 @@ final class Responses {
             byte[] body = rpc.refuse(request.body().array(), refused.message());
             write(out, to, Status.TOO_MANY_REQUESTS, UNNAMED, ByteBuffer.wrap(body));
         } else if (request.route() instanceof Route.Stream && request.wantsEvents() && !request.headOnly()) {
-            streamHead(out, to, null);
+            openHead(out, to, null, false);
             streamEnd(out, refused);
         } else {
             write(out, to, Status.UNAVAILABLE, REFUSED, bodies.refusal(refused));
@@ -115,20 +130,23 @@ final class Responses {
         }
     }
 
-    /** The stream has no length: it ends with the connection. */
-    void streamHead(ResponseWriter out, PendingRequest to, @Nullable TipName tip) {
-        begin(out, to, Status.OK)
-                .writeBytes(EVENTS)
-                .writeBytes(tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming)
-                .writeBytes(END_OF_LINE);
+    /** The head of an {@link OpenResponse}, which has no length. */
+    void openHead(ResponseWriter out, PendingRequest to, @Nullable TipName tip, boolean gzip) {
+        ByteBuf head = begin(out, to, Status.OK)
+                .writeBytes(to.request.route() instanceof Route.Stream ? EVENTS : lines(JSON, NO_STORE))
+                .writeBytes(tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming);
+        (gzip ? head.writeBytes(GZIP) : head).writeBytes(END_OF_LINE);
     }
 
     void streamEnd(ResponseWriter out, Refused refused) {
-        out.body(Subscription.end(refused, bodies));
+        out.body(EventStream.end(refused, bodies));
     }
 
     private void write(ResponseWriter out, PendingRequest to, Status status, byte[] headers, ByteBuffer body) {
-        ByteBuf head = begin(out, to, status).writeBytes(headers);
+        end(out, to, status, begin(out, to, status).writeBytes(headers), body);
+    }
+
+    private static void end(ResponseWriter out, PendingRequest to, Status status, ByteBuf head, ByteBuffer body) {
         if (status.allowsBody()) {
             head.writeBytes(CONTENT_LENGTH).writeCharSequence(Integer.toString(body.remaining()), US_ASCII);
             head.writeBytes(END_OF_LINE);
@@ -156,7 +174,7 @@ final class Responses {
 
     private TipHeaders headersOf(TipName tip) {
         if (latest == null || !latest.tip.equals(tip)) {
-            latest = new TipHeaders(tip);
+            latest = new TipHeaders(tip, ledgerLost);
         }
         return latest;
     }
@@ -181,12 +199,13 @@ final class Responses {
         final byte[] tagged;
         final byte[] untagged;
 
-        TipHeaders(TipName tip) {
+        TipHeaders(TipName tip, boolean ledgerLost) {
             this.tip = tip;
             // A URL's body is a function of the tip's block (P1), so its hash is a strong tag on every replica.
             entityTag = '"' + tip.block().hash().toString() + '"';
             String names = String.join(
-                    "\r\n", "Ledger-Block: " + tip.block(), "Ledger-Epoch: " + tip.epoch(), ANY_ORIGIN, EXPOSE);
+                            "\r\n", "Ledger-Block: " + tip.block(), "Ledger-Epoch: " + tip.epoch(), ANY_ORIGIN, EXPOSE)
+                    + (ledgerLost ? "\r\nLedger-Lost: true" : "");
             naming = lines(names);
             tagged = lines(JSON, NO_STORE, "ETag: " + entityTag, names);
             untagged = lines(JSON, NO_STORE, names);

@@ -79,6 +79,11 @@ final class Gate implements TipGate {
     }
 
     @Override
+    public boolean ledgerLost() {
+        return view.standing().forkTooDeep();
+    }
+
+    @Override
     public void damaged(DamagedDataException cause) {
         // The store has already noted what to repair.
         LOG.debug("refused a query", cause);

@@ -13,6 +13,7 @@ import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.link.LinkUpgrade;
 import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.serving.rpc.WebSocketUpgrade;
 
 /** Puts a replica's query port together: HTTP for clients and links for gateways, both answered from its snapshots. */
 public final class QueryPort {
@@ -31,7 +32,14 @@ public final class QueryPort {
                 network,
                 (loop, epoch, block, call, recipient) -> source.backendOf(loop).answerAt(epoch, block, call, recipient),
                 source.metrics);
-        return new QueryServer(endpoint, limits, source.rpc, source.metrics, source::backendOf, List.of(links), loops);
+        return new QueryServer(
+                endpoint,
+                limits,
+                source.rpc,
+                source.metrics,
+                source::backendOf,
+                List.of(links, new WebSocketUpgrade()),
+                loops);
     }
 
     public static SnapshotSource source(TipGate gate, PrometheusRegistry registry, QueryLimits limits) {

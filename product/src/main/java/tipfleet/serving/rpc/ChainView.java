@@ -34,11 +34,16 @@ final class ChainView {
 
     private final Admitted at;
     private final Snapshot snapshot;
+
+    /** The block of a result that goes on from an earlier part. Every name then stands for it. */
+    private final @Nullable BlockHeader resumed;
+
     private long blocksScanned;
     private long transactionsRead;
     private long bytesRead;
 
-    ChainView(Admitted at) {
+    ChainView(Admitted at, @Nullable BlockHeader resumed) {
+        this.resumed = resumed;
         this.at = at;
         this.snapshot = at.snapshot();
     }
@@ -71,6 +76,9 @@ final class ChainView {
     }
 
     long height(Position position) {
+        if (resumed != null) {
+            return resumed.height();
+        }
         return switch (position) {
             case ByHeight(long height) -> height;
             case Tag.LATEST -> tip().height();
@@ -124,6 +132,14 @@ final class ChainView {
         snapshot.transactions(block, 0, block.transactionCount(), transaction -> {
             bytesRead += transaction.transaction().weightBytes();
             requireBytesLeft();
+            action.accept(transaction);
+            return true;
+        });
+    }
+
+    /** For a scan that ends by its own size, and whose client could not ask for less. */
+    void forEachTransactionUncounted(BlockHeader block, int firstIndex, Consumer<StoredTransaction> action) {
+        snapshot.transactions(block, firstIndex, block.transactionCount(), transaction -> {
             action.accept(transaction);
             return true;
         });

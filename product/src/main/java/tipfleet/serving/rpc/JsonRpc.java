@@ -4,18 +4,52 @@ import static tipfleet.serving.rpc.RpcException.Code.REFUSED;
 
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.api.Status;
+import tipfleet.serving.api.Turn;
 import tipfleet.serving.rpc.Request.Call;
 import tipfleet.serving.rpc.Request.Entry;
 import tipfleet.serving.rpc.Request.Malformed;
 
 /** Answers {@code POST /rpc}. It keeps no state and has no settings, so two replicas cannot differ. */
 public final class JsonRpc implements RpcHandler {
+    /** For a later part whose block a fork has taken, or which meets a transaction that is too large. */
+    private static final Reply UNFINISHED = new Reply(Status.CONFLICT.code, true, new byte[0]);
+
     @Override
     public Reply answer(byte[] body, Admitted admitted) {
+        return answer(body, "", admitted);
+    }
+
+    @Override
+    public Reply answer(byte[] body, String position, Admitted admitted) {
         Request request = Request.parse(body);
+        if (position.startsWith(SubscriptionTurn.PREFIX)) {
+            return SubscriptionTurn.answer((Call) request.entries().getFirst(), position, admitted);
+        }
+        Part part = position.startsWith(Part.PREFIX) ? Part.parse(position) : null;
+        if (part != null && !part.block().isOnChain(admitted.snapshot())) {
+            return UNFINISHED;
+        }
         Replies replies = new Replies(request.batch());
-        Methods methods = new Methods(
-                new ChainView(admitted), replies.results, request.entries().size() == 1);
+        ChainView chain = new ChainView(
+                admitted,
+                part == null ? null : admitted.snapshot().block(part.block().height()));
+        BlockScan scan = new BlockScan(chain, replies.results, !position.isEmpty() && !request.batch(), part);
+        try {
+            Reply reply = answer(
+                    request,
+                    new Methods(chain, replies.results, scan, request.entries().size() == 1),
+                    replies);
+            return part != null && replies.hasFailure() ? UNFINISHED : reply;
+        } catch (Part.Ended ended) {
+            return new Reply(
+                    Status.PARTIAL.code,
+                    true,
+                    Turn.end(replies.results.json, ended.next.toString(), true).toBytes());
+        }
+    }
+
+    private static Reply answer(Request request, Methods methods, Replies replies) {
         boolean namesBlock = false;
         for (Entry entry : request.entries()) {
             switch (entry) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
@@ -13,6 +14,8 @@ import tipfleet.serving.rpc.BlockRef.Position;
 import tipfleet.serving.rpc.BlockRef.Tag;
 import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.ethereum.JsonSpan;
+import tipfleet.storage.ethereum.TransactionMember;
+import tipfleet.storage.store.StoredTransaction;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,6 +26,8 @@ import tools.jackson.databind.JsonNode;
  */
 record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf addresses, List<AnyOf> topics) {
     private static final int MAX_ALTERNATIVES = 1_000;
+
+    static final LogFilter ALL = new LogFilter(null, Tag.LATEST, Tag.LATEST, AnyOf.ANYTHING, List.of());
 
     static LogFilter parse(JsonNode json) {
         if (!json.isObject()) {
@@ -61,7 +66,16 @@ record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf add
                 && topics.stream().allMatch(topic -> topic.mayBeIn(block));
     }
 
-    boolean matches(JsonSpan log) {
+    void forEachMatch(StoredTransaction stored, Consumer<JsonSpan> action) {
+        JsonSpan logs = TransactionMember.logsOf(stored.transaction().ethereum());
+        for (JsonSpan.Entries log = logs.elements(); log.next(); ) {
+            if (matches(log.value())) {
+                action.accept(log.value());
+            }
+        }
+    }
+
+    private boolean matches(JsonSpan log) {
         if (!addresses.isAnything() && !addresses.matches(log.member("address"))) {
             return false;
         }

@@ -4,9 +4,9 @@ import static tipfleet.serving.rpc.RpcException.Code.INVALID_INPUT;
 import static tipfleet.serving.rpc.RpcException.Code.INVALID_PARAMS;
 import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
 
+import java.util.function.Consumer;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.storage.ethereum.JsonSpan;
-import tipfleet.storage.ethereum.TransactionMember;
+import tipfleet.storage.store.StoredTransaction;
 
 /** One call of {@code eth_getLogs}. */
 final class LogSearch {
@@ -18,9 +18,11 @@ final class LogSearch {
     private final LogFilter filter;
     private final ChainView chain;
     private final Results results;
+    private final BlockScan scan;
     private final Shapes shapes;
 
-    LogSearch(LogFilter filter, ChainView chain, Results results) {
+    LogSearch(LogFilter filter, ChainView chain, Results results, BlockScan scan) {
+        this.scan = scan;
         this.filter = filter;
         this.chain = chain;
         this.results = results;
@@ -41,7 +43,7 @@ final class LogSearch {
             if (block == null) {
                 throw new RpcException(INVALID_INPUT, "unknown block: that hash is not on the tip's chain");
             }
-            search(block);
+            search(block, true);
         }
         results.json.raw("]");
     }
@@ -58,22 +60,22 @@ final class LogSearch {
         }
         chain.countScannedBlocks(to - from + 1);
         for (long height = from; height <= to; height++) {
-            search(chain.blockAt(height));
+            search(chain.blockAt(height), from == to);
         }
     }
 
-    private void search(BlockHeader block) {
+    private void search(BlockHeader block, boolean only) {
         if (!filter.mayMatch(chain.member(block))) {
             return;
         }
-        chain.forEachTransaction(block, stored -> {
-            JsonSpan logs = TransactionMember.logsOf(stored.transaction().ethereum());
-            for (JsonSpan.Entries log = logs.elements(); log.next(); ) {
-                if (filter.matches(log.value())) {
-                    results.json.separate();
-                    shapes.log(stored, log.value(), false);
-                }
-            }
+        Consumer<StoredTransaction> matches = stored -> filter.forEachMatch(stored, log -> {
+            results.json.separate();
+            shapes.log(stored, log, false);
         });
+        if (only) {
+            scan.run(block, 0, matches);
+        } else {
+            chain.forEachTransaction(block, matches);
+        }
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.api.JsonOut;
 import tipfleet.storage.blockfile.BlockMember;
 import tipfleet.storage.ethereum.JsonSpan;
@@ -26,15 +27,19 @@ final class Methods {
     private static final String CLIENT_VERSION =
             "tipfleet/" + Methods.class.getPackage().getImplementationVersion();
 
+    private static final int HASH_BYTES = "\"0x\",".length() + 2 * Hash.BYTES;
+
     private final ChainView chain;
     private final Results results;
     private final JsonOut json;
+    private final BlockScan scan;
     private final Shapes shapes;
 
     /** Whether the request has only one call. */
     private final boolean alone;
 
-    Methods(ChainView chain, Results results, boolean alone) {
+    Methods(ChainView chain, Results results, BlockScan scan, boolean alone) {
+        this.scan = scan;
         this.chain = chain;
         this.results = results;
         this.json = results.json;
@@ -63,7 +68,7 @@ final class Methods {
             case "eth_getTransactionReceipt" -> one(byHash(params), shapes::receipt);
             case "eth_getBlockReceipts" -> blockReceipts(params);
             case "eth_getLogs" ->
-                new LogSearch(new Params(params, 1, 1).get(0, LogFilter::parse), chain, results).run();
+                new LogSearch(new Params(params, 1, 1).get(0, LogFilter::parse), chain, results, scan).run();
             // ethers falls back from filters to polling only on these very words.
             default ->
                 throw new RpcException(METHOD_NOT_FOUND, "the method " + method + " does not exist/is not available");
@@ -100,7 +105,7 @@ final class Methods {
             if (whole) {
                 all(block, member, shapes::transaction);
             } else {
-                list(block, stored -> json.hex(stored.transaction().hash()));
+                list(block, HASH_BYTES, stored -> json.hex(stored.transaction().hash()));
             }
             json.raw("}");
         });
@@ -141,15 +146,12 @@ final class Methods {
     }
 
     private void all(BlockHeader block, BlockMember member, BiConsumer<StoredTransaction, TransactionMember> shape) {
-        // Spares the work of writing megabytes that are sure to be taken back.
-        results.requireRoom((long) block.transactionCount() * Shapes.LEAST_BYTES);
-        list(block, stored -> shape.accept(stored, member(stored, member)));
+        list(block, Shapes.LEAST_BYTES, stored -> shape.accept(stored, member(stored, member)));
     }
 
-    private void list(BlockHeader block, Consumer<StoredTransaction> item) {
+    private void list(BlockHeader block, int leastBytes, Consumer<StoredTransaction> item) {
         json.raw("[");
-        chain.forEachTransaction(block, stored -> {
-            results.requireRoom(0);
+        scan.run(block, leastBytes, stored -> {
             json.separate();
             item.accept(stored);
         });

@@ -13,6 +13,7 @@ final class Replies {
 
     private final JsonOut json = results.json;
     private final boolean batch;
+    private boolean failed;
 
     Replies(boolean batch) {
         this.batch = batch;
@@ -28,7 +29,8 @@ final class Replies {
             results.requireRoom(0);
             json.raw("}");
         } catch (RpcException e) {
-            results.takeBackTo(start);
+            failed = true;
+            results.takeBackTo(Math.min(start, json.length()));
             endWith(call.method().equals("eth_getLogs") ? LogSearch.reworded(e) : e);
         }
     }
@@ -36,6 +38,11 @@ final class Replies {
     void error(JsonNode id, RpcException error) {
         begin(id);
         endWith(error);
+    }
+
+    /** Whether a result has been replaced by an error. */
+    boolean hasFailure() {
+        return failed;
     }
 
     /** Empty when there were only notifications. */

@@ -11,8 +11,8 @@ import tipfleet.serving.api.JsonOut;
 final class Results {
     static final int MAX_BYTES = 16 << 20;
 
-    /** A call that has the request to itself may fetch any one transaction: 16 MiB of data are 32 MiB of hex. */
-    static final int MAX_LONE_TRANSACTION_BYTES = 40 << 20;
+    /** A call that has the request to itself may fetch any one transaction, whose data can take 32 MiB as hex. */
+    static final int MAX_LONE_TRANSACTION_BYTES = 48 << 20;
 
     final JsonOut json = new JsonOut();
 

@@ -32,6 +32,14 @@ public interface Snapshot extends AutoCloseable {
     @Nullable
     BlockHeader block(Hash hash);
 
+    /**
+     * The block with that hash, on this chain or abandoned. {@link #ethereum} and {@link #transactions} can read either.
+     * Replicas may differ in the abandoned blocks that they have, so no answer that names a block may depend on this.
+     */
+    default @Nullable BlockHeader storedBlock(Hash hash) {
+        return block(hash);
+    }
+
     /** The {@code ethereum} member of a block on this chain. */
     Bytes ethereum(BlockHeader block);
 

@@ -1,11 +1,14 @@
 package tipfleet.serving.admission;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
@@ -30,6 +33,11 @@ public final class ManualGate implements TipGate {
     public final BlockingQueue<Consumer<Admission>> held = new LinkedBlockingQueue<>();
     public volatile Mode mode = Mode.LEASE;
 
+    /** Every block that has been on the chain. */
+    public final Map<Hash, Block> stored = new ConcurrentHashMap<>();
+
+    public volatile boolean ledgerLost;
+
     /** For the tips to come. */
     public volatile Finality marks = Finality.NONE;
 
@@ -37,7 +45,8 @@ public final class ManualGate implements TipGate {
     private volatile Admitted current;
 
     public ListSnapshot moveTo(Block... chain) {
-        ListSnapshot snapshot = new ListSnapshot(List.of(chain));
+        ListSnapshot snapshot = new ListSnapshot(List.of(chain), stored);
+        Stream.of(chain).forEach(block -> stored.put(block.hash(), block));
         snapshots.add(snapshot);
         BlockInfo block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
         current = new Admitted(new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot);
@@ -90,6 +99,11 @@ public final class ManualGate implements TipGate {
     @Override
     public boolean ready() {
         return mode != Mode.REFUSE;
+    }
+
+    @Override
+    public boolean ledgerLost() {
+        return ledgerLost;
     }
 
     @Override

@@ -2,6 +2,8 @@ package tipfleet.serving.api;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -25,7 +27,14 @@ public final class ListSnapshot implements Snapshot {
 
     private final List<Block> chain;
 
+    private final Map<Hash, Block> others;
+
     public ListSnapshot(List<Block> chain) {
+        this(chain, Map.of());
+    }
+
+    public ListSnapshot(List<Block> chain, Map<Hash, Block> others) {
+        this.others = others;
         this.chain = List.copyOf(chain);
     }
 
@@ -53,14 +62,18 @@ public final class ListSnapshot implements Snapshot {
     }
 
     @Override
+    public BlockHeader storedBlock(Hash hash) {
+        return whole(hash).map(Block::header).orElse(null);
+    }
+
+    @Override
     public Bytes ethereum(BlockHeader block) {
-        return chain.get((int) (block.height() - chain.getFirst().height())).ethereum();
+        return whole(block.hash()).orElseThrow().ethereum();
     }
 
     @Override
     public void transactions(BlockHeader header, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
-        boolean _ = newestFirst()
-                .filter(block -> block.hash().equals(header.hash()))
+        boolean _ = whole(header.hash()).stream()
                 .flatMap(block -> stored(block).stream())
                 .skip(firstIndex)
                 .limit(limit)
@@ -105,6 +118,13 @@ public final class ListSnapshot implements Snapshot {
     @Override
     public void close() {
         pins.decrementAndGet();
+    }
+
+    private Optional<Block> whole(Hash hash) {
+        return newestFirst()
+                .filter(block -> block.hash().equals(hash))
+                .findFirst()
+                .or(() -> Optional.ofNullable(others.get(hash)));
     }
 
     private Stream<Block> newestFirst() {

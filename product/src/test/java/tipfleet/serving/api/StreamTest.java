@@ -8,10 +8,15 @@ import static tipfleet.serving.api.Sample.A9;
 import static tipfleet.serving.api.Sample.B9;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.admission.ManualGate.Mode;
@@ -55,13 +60,89 @@ class StreamTest {
     @Test
     void clientThatReconnectsLearnsOfAForkThatItMissed() throws IOException {
         assertThat(open("Last-Event-ID: 8:" + A8.hash()).event()).containsEntry("event", "tip");
-        assertThat(open("Last-Event-ID: rubbish").event()).containsEntry("event", "tip");
+        replica.gate.moveTo(A7, A8, A9, A10);
+        replica.gate.moveTo(A7, A8, B9);
 
-        JsonNode fork = forkIn(open("Last-Event-ID: 9:" + B9.hash()).event());
+        JsonNode fork = forkIn(open("Last-Event-ID: 10:" + A10.hash()).event());
 
         assertThat(fork.at("/data/abandoned/hash").asString())
-                .isEqualTo(B9.hash().toString());
+                .isEqualTo(A10.hash().toString());
+        assertThat(fork.at("/data/commonAncestor/hash").asString())
+                .isEqualTo(A8.hash().toString());
+        assertThat(fork.at("/data/tooOld").booleanValue()).isFalse();
+    }
+
+    @Test
+    void aBranchThatIsNotStoredIsTooOldUnlessTheStreamItselfSentIt() throws IOException {
+        Wire stream = open();
+        stream.event();
+        replica.gate.stored.clear();
+        moveTo(A7, A8, B9);
+
+        JsonNode fork = forkIn(open("Last-Event-ID: 9:" + A9.hash()).event());
+
         assertThat(fork.at("/data/commonAncestor").isNull()).isTrue();
+        assertThat(fork.at("/data/tooOld").booleanValue()).isTrue();
+        assertThat(forkIn(stream.event()).at("/data/commonAncestor/height").intValue())
+                .isEqualTo(8);
+    }
+
+    @Test
+    void aMalformedIdIsRefused() throws IOException {
+        assertThat(replica.get("/v1/stream", "Last-Event-ID: rubbish").at("/error/message"))
+                .startsWith("Last-Event-ID: ");
+        assertThat(replica.get("/v1/stream?after=9").status()).isEqualTo(400);
+        assertThat(replica.get("/v1/stream?blocks=some").status()).isEqualTo(400);
+    }
+
+    @Test
+    void everyBlockOfABurstComesInOrderAndTheMarksAfterThem() throws IOException {
+        Wire stream = openAt("/v1/stream?blocks=all&after=8:" + A8.hash());
+        assertThat(stream.event()).containsEntry("event", "block").containsEntry("id", "9:" + A9.hash());
+        List<Block> chain = new ArrayList<>(List.of(A7, A8));
+        for (long height = 9; height < 9 + 3 * EventStream.MOST_BLOCKS_A_TURN; height++) {
+            Hash hash = new Hash(0, 0, 0, height);
+            chain.add(new Block(height, hash, chain.getLast().hash(), 0, List.of(), List.of(), Bytes.EMPTY));
+        }
+
+        replica.gate.marks = new Finality(300L, 200L);
+        moveTo(chain.toArray(Block[]::new));
+
+        assertThat(stream.event()).containsEntry("event", "fork").containsEntry("id", "8:" + A8.hash());
+        for (Block block : chain.subList(2, chain.size())) {
+            assertThat(stream.event())
+                    .containsEntry("event", "block")
+                    .containsEntry("id", block.height() + ":" + block.hash());
+        }
+        for (String mark : List.of("safe", "finalized")) {
+            assertThat(stream.event())
+                    .containsEntry("event", mark)
+                    .containsEntry("data", replica.get("/v1/blocks/" + mark).body());
+        }
+        assertThat(stream.fields()).containsEntry("", "confirmed");
+    }
+
+    @Test
+    void theLastEventsIdWinsOverTheUrl() throws IOException {
+        Wire stream = openAt("/v1/stream?blocks=all&after=7:" + A7.hash(), "Last-Event-ID: 8:" + A8.hash());
+
+        assertThat(stream.event()).containsEntry("id", "9:" + A9.hash());
+    }
+
+    @Test
+    void aChainThatTheLedgerHasLeftIsNotConfirmed() throws IOException {
+        Wire stream = open();
+        stream.event();
+
+        replica.gate.ledgerLost = true;
+        assertThat(stream.event()).containsEntry("event", "lost");
+        assertThat(stream.fields()).containsEntry("event", "lost");
+        assertThat(replica.get("/v1/tip").headers()).containsEntry("Ledger-Lost", "true");
+
+        replica.gate.ledgerLost = false;
+        TestServer.eventually().until(() -> stream.event().get("event").equals("following"));
+        assertThat(stream.fields()).containsEntry("", "confirmed");
+        assertThat(replica.get("/v1/tip").headers()).doesNotContainKey("Ledger-Lost");
     }
 
     @Test
@@ -101,7 +182,11 @@ class StreamTest {
     }
 
     private Wire open(String... headers) throws IOException {
-        Wire wire = replica.connect().send(Wire.request("GET", "/v1/stream", headers));
+        return openAt("/v1/stream", headers);
+    }
+
+    private Wire openAt(String target, String... headers) throws IOException {
+        Wire wire = replica.connect().send(Wire.request("GET", target, headers));
         assertThat(wire.readHead().headers()).containsEntry("Content-Type", "text/event-stream");
         return wire;
     }

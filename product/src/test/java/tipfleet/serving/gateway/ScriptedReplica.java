@@ -145,7 +145,7 @@ final class ScriptedReplica implements AutoCloseable {
         String echo = name + " " + epoch + " " + call.target()
                 + new String(call.body().array(), UTF_8);
         String padded = call.route() instanceof Route.BlockTransactions ? echo + " ".repeat(300_000) : echo;
-        String body = call.route() instanceof Route.Stream ? "here,\nevent: tip\ndata: " + name + "\n\n" : padded;
+        String body = call.route() instanceof Route.Stream ? "event: tip\ndata: " + name + "\n\n\n=here" : padded;
         Runnable answer = () ->
                 to.answered(new TipName(epoch, new BlockName(0, block)), new Answer(Status.OK, UTF_8.encode(body)));
         switch (mood == Mood.ERRATIC ? drawMood() : mood) {

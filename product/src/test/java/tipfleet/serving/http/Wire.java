@@ -98,6 +98,11 @@ public final class Wire implements AutoCloseable {
         return responses;
     }
 
+    /** The bytes until the server closes. */
+    public byte[] rest() throws IOException {
+        return in.readAllBytes();
+    }
+
     /** Waits for the next byte, or for the end. */
     public boolean closedByServer() throws IOException {
         try {

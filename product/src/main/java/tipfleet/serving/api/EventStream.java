@@ -1,0 +1,152 @@
+package tipfleet.serving.api;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.BlockId.Mark;
+
+/**
+ * One {@link Turn} of the server-sent stream: the events that bring a client from its position to the tip.
+ *
+ * <p>Each turn is admitted like a query, so a query that starts after an event is never older, on any replica (P2). A
+ * client that reads slowly is given no turn meanwhile, so nothing queues for it.
+ */
+public final class EventStream {
+    /** So that a turn stays a cheap query, however far behind the client is. */
+    static final int MOST_BLOCKS_A_TURN = 128;
+
+    private static final long NO_MARK = -1;
+
+    /** What the client has been told about the ledger as a whole. */
+    private enum Told {
+        NOTHING,
+        FOLLOWING,
+        LOST
+    }
+
+    /** What has been sent, with the heights of the marks. */
+    private record Position(
+            Told told, long safe, long finalized, @Nullable Trail trail) {
+        static Position parse(String text) {
+            String[] words = text.split(" ", -1);
+            return new Position(
+                    Told.valueOf(words[0]), Long.parseLong(words[1]), Long.parseLong(words[2]), Trail.parse(words[3]));
+        }
+
+        @Override
+        public String toString() {
+            return told + " " + safe + " " + finalized + " " + Objects.toString(trail, "");
+        }
+    }
+
+    private final JsonOut out = new JsonOut();
+    private final Admitted at;
+    private final BlockHeader tip;
+    private final Bodies bodies;
+
+    private EventStream(Admitted at, Bodies bodies) {
+        this.at = at;
+        this.tip = at.snapshot().header();
+        this.bodies = bodies;
+    }
+
+    public static String firstPosition(Route.Stream route) {
+        BlockName after = route.after();
+        Trail trail = after == null ? null : new Trail(List.of(after));
+        return new Position(Told.NOTHING, NO_MARK, NO_MARK, trail).toString();
+    }
+
+    /** The ledger is lost when it has left the tip's chain by a fork that the fleet cannot follow. */
+    public static Answer turn(Route.Stream route, String position, Admitted at, boolean ledgerLost, Bodies bodies) {
+        return new Answer(
+                Status.OK, new EventStream(at, bodies).turn(route.everyBlock(), Position.parse(position), ledgerLost));
+    }
+
+    /** The last event: silence must not pass for a quiet ledger (P3). */
+    public static ByteBuffer end(Refused refused, Bodies bodies) {
+        return new JsonOut()
+                .raw("retry: 1000\nevent: unavailable\ndata: ")
+                .raw(bodies.refusal(refused))
+                .raw("\n\n")
+                .finish();
+    }
+
+    private ByteBuffer turn(boolean everyBlock, Position from, boolean ledgerLost) {
+        if (from.told() == Told.LOST && !ledgerLost) {
+            event("following", null, bodies.header(tip, tip));
+        }
+        BlockName known = undoFork(from.trail());
+        BlockName last = everyBlock ? blocksAfter(known) : tipAfter(from.told() == Told.NOTHING ? null : known);
+        boolean behind = last.height() < tip.height();
+        // A mark must never run ahead of the blocks that the client has.
+        long safe = behind ? from.safe() : mark(Mark.SAFE, from.safe());
+        long finalized = behind ? from.finalized() : mark(Mark.FINALIZED, from.finalized());
+        if (ledgerLost) {
+            String message =
+                    "the ledger has left this chain by a fork too deep to follow; do not rely on its newest blocks";
+            event("lost", null, bodies.absence(tip, "ledger_lost", message));
+        } else if (out.length() == 0) {
+            out.raw(": confirmed\n\n");
+        }
+        Trail trail = from.trail();
+        boolean moved =
+                trail == null || from.told() == Told.NOTHING || !trail.last().equals(last);
+        Position next = new Position(
+                ledgerLost ? Told.LOST : Told.FOLLOWING, safe, finalized, moved ? Trail.at(last, at) : trail);
+        return Turn.end(out, next.toString(), behind).finish();
+    }
+
+    /** Tells of a fork, if there was one. Returns the newest block of the tip's chain that the client is known to have. */
+    private @Nullable BlockName undoFork(@Nullable Trail trail) {
+        if (trail == null) {
+            return null;
+        }
+        Trail.Fork fork = trail.fork(at.snapshot());
+        if (fork == null) {
+            return trail.last();
+        }
+        event("fork", fork.ancestor(), bodies.fork(tip, trail.last(), fork.ancestor()));
+        return fork.ancestor();
+    }
+
+    private BlockName tipAfter(@Nullable BlockName known) {
+        BlockName name = BlockName.of(tip);
+        if (!name.equals(known)) {
+            event("tip", name, bodies.header(tip, tip));
+        }
+        return name;
+    }
+
+    /** Sends the blocks above that one, or just the tip if there is none to go on from. Returns the last. */
+    private BlockName blocksAfter(@Nullable BlockName known) {
+        long first = known == null ? tip.height() : known.height() + 1;
+        BlockName last = known;
+        for (long height = first; height <= tip.height() && height - first < MOST_BLOCKS_A_TURN; height++) {
+            BlockHeader block = Objects.requireNonNull(at.snapshot().block(height));
+            last = BlockName.of(block);
+            event("block", last, bodies.header(tip, block));
+        }
+        return Objects.requireNonNull(last);
+    }
+
+    /** Sends the mark if it has moved, and returns the height that the client then knows for it. */
+    private long mark(Mark mark, long known) {
+        Long height = mark.height(at);
+        BlockHeader block = height == null || height == known ? null : mark.find(at);
+        if (block == null) {
+            return known;
+        }
+        event(mark.name().toLowerCase(Locale.ROOT), null, bodies.header(tip, block));
+        return block.height();
+    }
+
+    private void event(String name, @Nullable BlockName id, ByteBuffer data) {
+        out.raw("event: ").raw(name).raw(id == null ? "" : "\nid: " + id);
+        out.raw("\ndata: ").raw(data).raw("\n\n");
+    }
+}

@@ -1,0 +1,88 @@
+package tipfleet.serving.api;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.storage.store.Snapshot;
+
+/**
+ * Where a client that follows the chain has got to: the last block that it was told of, and then some of its ancestors.
+ * With those, even a replica that never stored a branch can say where it left the chain. A client that reconnects brings
+ * only one name, and the rest of its branch is looked up among the abandoned blocks.
+ *
+ * <pre>
+ * 7 - 8 - 9' - 10' - 11'     the tip's chain
+ *      \- 9 - 10             the trail 10, 9, 8 gives the fork: abandoned 10 and 9, ancestor 8
+ * </pre>
+ */
+public record Trail(List<BlockName> newestFirst) {
+    private static final int MOST_ANCESTORS = 16;
+
+    /** Far more than any fork that a fleet follows. */
+    private static final int DEEPEST_FORK = 1024;
+
+    /**
+     * How a trail has left the chain.
+     *
+     * @param abandoned newest first
+     * @param ancestor the newest block on both; null if the branch is not known that far down
+     */
+    public record Fork(List<BlockName> abandoned, @Nullable BlockName ancestor) {}
+
+    /** The trail of a client that has been told of that block of the tip's chain. */
+    public static Trail at(BlockName last, Admitted at) {
+        List<BlockName> names = new ArrayList<>(List.of(last));
+        long lowest = Math.max(Math.max(0, at.tip().finalHeight()), last.height() - MOST_ANCESTORS);
+        for (long height = last.height() - 1; height >= lowest; height--) {
+            BlockHeader block = at.snapshot().block(height);
+            if (block != null) {
+                names.add(BlockName.of(block));
+            }
+        }
+        return new Trail(names);
+    }
+
+    /** Reads {@link #toString}. The empty text gives null. */
+    public static @Nullable Trail parse(String text) {
+        return text.isEmpty()
+                ? null
+                : new Trail(Arrays.stream(text.split(",", -1))
+                        .map(name -> Objects.requireNonNull(BlockName.parse(name)))
+                        .toList());
+    }
+
+    public BlockName last() {
+        return newestFirst.getFirst();
+    }
+
+    /** Null if the last block is on the snapshot's chain. */
+    public @Nullable Fork fork(Snapshot snapshot) {
+        List<BlockName> abandoned = new ArrayList<>();
+        BlockName block = last();
+        while (block != null && !block.isOnChain(snapshot)) {
+            abandoned.add(block);
+            block = abandoned.size() < newestFirst.size()
+                    ? newestFirst.get(abandoned.size())
+                    : abandoned.size() < DEEPEST_FORK ? parent(block, snapshot) : null;
+        }
+        return abandoned.isEmpty() ? null : new Fork(abandoned, block);
+    }
+
+    private static @Nullable BlockName parent(BlockName block, Snapshot snapshot) {
+        BlockHeader header = snapshot.storedBlock(block.hash());
+        return header == null || header.height() != block.height()
+                ? null
+                : new BlockName(header.height() - 1, header.parent());
+    }
+
+    @Override
+    public String toString() {
+        return newestFirst.stream().map(BlockName::toString).collect(joining(","));
+    }
+}

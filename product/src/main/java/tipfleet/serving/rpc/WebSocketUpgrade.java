@@ -1,0 +1,99 @@
+package tipfleet.serving.rpc;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Semaphore;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.api.Bodies;
+import tipfleet.serving.http.Upgrade;
+
+/** Opens JSON-RPC over WebSocket at {@code /rpc}, and bounds what all of one port's sockets hold together. */
+public final class WebSocketUpgrade implements Upgrade {
+    static final int MAX_SOCKETS = 2_000;
+
+    /** Room for a filter of 1,000 addresses and 1,000 topics. */
+    static final int MAX_MESSAGE_BYTES = 128 << 10;
+
+    private static final int MAX_UNSENT_BYTES = 96 << 20;
+    private static final String VERSION = "13";
+
+    private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
+    private final Semaphore unsentBytes = new Semaphore(MAX_UNSENT_BYTES);
+
+    @Override
+    public String protocol() {
+        return "websocket";
+    }
+
+    @Override
+    public void take(Channel channel, HttpRequest request, Backend backend) {
+        // Netty's handshaker finds its place in the pipeline by these two.
+        channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder());
+        if (!new QueryStringDecoder(request.uri()).rawPath().equals("/rpc")) {
+            end(channel, HttpResponseStatus.NOT_FOUND, new Bodies().rejection("unknown_route", "WebSocket is at /rpc"));
+        } else if (!VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+            reject(channel);
+        } else if (!sockets.tryAcquire()) {
+            end(channel, HttpResponseStatus.SERVICE_UNAVAILABLE, new Bodies().refusal(Refusals.CONNECTIONS));
+        } else {
+            channel.closeFuture().addListener(_ -> sockets.release());
+            open(channel, request, backend);
+        }
+    }
+
+    private void open(Channel channel, HttpRequest request, Backend backend) {
+        FullHttpRequest whole = new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
+        whole.headers().set(request.headers());
+        var limits = WebSocketDecoderConfig.newBuilder()
+                .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+                .build();
+        try {
+            new WebSocketServerHandshaker13(request.uri(), null, limits)
+                    .handshake(channel, whole)
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        } catch (WebSocketHandshakeException e) {
+            reject(channel);
+            return;
+        }
+        channel.pipeline()
+                .addLast(
+                        new Utf8FrameValidator(),
+                        new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
+                        new WebSocketSession(channel, backend, unsentBytes));
+    }
+
+    private static void reject(Channel channel) {
+        String message = "expected the opening handshake of WebSocket version " + VERSION;
+        end(channel, HttpResponseStatus.BAD_REQUEST, new Bodies().rejection("bad_request", message));
+    }
+
+    private static void end(Channel channel, HttpResponseStatus status, ByteBuffer body) {
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .set(HttpHeaderNames.CONTENT_LENGTH, body.remaining())
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+}

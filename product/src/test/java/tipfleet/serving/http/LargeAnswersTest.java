@@ -1,0 +1,170 @@
+package tipfleet.serving.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tipfleet.serving.api.Sample.A7;
+import static tipfleet.serving.api.Sample.A8;
+import static tipfleet.serving.api.Sample.B9;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.runtime.net.Mappers;
+import tipfleet.serving.api.Sample;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Answers that are compressed, or too large to make in one piece. */
+class LargeAnswersTest {
+    private static final int TRANSACTIONS = 2_000;
+
+    /** 30 MB of logs, one to a transaction, each with its transaction's index as its own. */
+    private static final Block HEAVY = heavy();
+
+    @AutoClose
+    private final TestServer replica = new TestServer();
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @AfterEach
+    void hangUp() {
+        client.shutdownNow();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            eth_getLogs          | {}            | /result              | logIndex
+            eth_getBlockReceipts | "latest"      | /result              | transactionIndex
+            eth_getBlockByNumber | "latest",true | /result/transactions | transactionIndex
+            """)
+    void allOfOneBlockCanBeHadWhateverItsSize(String method, String params, String list, String index)
+            throws Exception {
+        replica.gate.moveTo(A7, A8, HEAVY);
+
+        HttpResponse<InputStream> plain = post(call(method, params), "identity");
+        byte[] body = plain.body().readAllBytes();
+
+        assertThat(plain.headers().firstValue("Ledger-Block")).contains("9:" + HEAVY.hash());
+        assertThat(body.length).isGreaterThan(30_000_000);
+        assertThat(Mappers.JSON.readTree(body).at(list))
+                .map(item -> Integer.decode(item.get(index).stringValue()))
+                .isEqualTo(IntStream.range(0, TRANSACTIONS).boxed().toList());
+        assertThat(new GZIPInputStream(post(call(method, params), "gzip").body()).readAllBytes())
+                .isEqualTo(body);
+    }
+
+    @Test
+    void aResultKeepsToItsBlockWhenTheTipMovesOn() throws Exception {
+        replica.gate.moveTo(A7, A8, HEAVY);
+        InputStream body = post(call("eth_getLogs", "{}"), "identity").body();
+
+        replica.gate.moveTo(A7, A8, HEAVY, Sample.block(10, 1, HEAVY.hash(), 0, 0));
+
+        assertThat(Mappers.JSON.readTree(body).get("result")).hasSize(TRANSACTIONS);
+    }
+
+    @Test
+    void aResultWhoseBlockIsAbandonedMidwayIsCutShortAndCannotPassForWhole() throws Exception {
+        replica.gate.moveTo(A7, A8, HEAVY);
+        Wire wire = replica.connect().send(Wire.post("/rpc", call("eth_getLogs", "{}")));
+        assertThat(wire.readHead().status()).isEqualTo(200);
+
+        replica.gate.moveTo(A7, A8, B9);
+
+        assertThatThrownBy(() -> Mappers.JSON.readTree(wire.rest())).isInstanceOf(JacksonException.class);
+        assertThat(replica.metrics()).contains("unfinished_result");
+    }
+
+    @Test
+    void aBatchOfAThousandSearchesIsAnswered() throws Exception {
+        replica.gate.moveTo(A7, A8, Sample.WITH_LOGS);
+        String filter = "{'address':'%s','topics':[],'fromBlock':'0x7','toBlock':'0x9'}".formatted(Sample.BOB);
+        String search = call("eth_getLogs", filter.replace('\'', '"') + " ".repeat(200));
+
+        JsonNode replies =
+                Mappers.JSON.readTree(post("[" + String.join(",", Collections.nCopies(1_000, search)) + "]", "identity")
+                        .body());
+
+        assertThat(replies).hasSize(1_000).allMatch(reply -> reply.get("result").size() == 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            gzip                    | true
+            br;q=1.0, GZIP ; q=0.05 | true
+            gzip;q=0                | false
+            gzip;q=0.000, deflate   | false
+            x-gzipped               | false
+            """)
+    void aLargePageIsCompressedOnRequestAndASmallOneNever(String accepted, boolean compressed) throws Exception {
+        replica.gate.moveTo(Sample.block(0, 1, Sample.hash(0), 25, 10_000));
+        String page = "/v1/blocks/0/transactions";
+
+        HttpResponse<InputStream> response = send(HttpRequest.newBuilder(url(page)), accepted);
+        InputStream body = compressed ? new GZIPInputStream(response.body()) : response.body();
+
+        assertThat(response.headers().firstValue("Content-Encoding").isPresent())
+                .isEqualTo(compressed);
+        assertThat(new String(body.readAllBytes(), UTF_8))
+                .isEqualTo(replica.get(page).body());
+        assertThat(replica.get("/v1/tip", "Accept-Encoding: " + accepted).headers())
+                .doesNotContainKey("Content-Encoding");
+    }
+
+    private static String call(String method, String params) {
+        return "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"" + method + "\",\"params\":[" + params + "]}";
+    }
+
+    private URI url(String path) {
+        return URI.create("http://127.0.0.1:" + replica.server.port() + path);
+    }
+
+    private HttpResponse<InputStream> post(String body, String accepted) throws IOException, InterruptedException {
+        return send(HttpRequest.newBuilder(url("/rpc")).POST(HttpRequest.BodyPublishers.ofString(body)), accepted);
+    }
+
+    private HttpResponse<InputStream> send(HttpRequest.Builder request, String accepted)
+            throws IOException, InterruptedException {
+        return client.send(
+                request.header("Accept-Encoding", accepted).build(), HttpResponse.BodyHandlers.ofInputStream());
+    }
+
+    private static Block heavy() {
+        Bytes data = Bytes.wrap(new byte[7_500]);
+        List<Transaction> transactions = IntStream.range(0, TRANSACTIONS)
+                .mapToObj(i -> {
+                    String logs = "{\"logs\":[{\"data\":\"%s\",\"logIndex\":\"0x%x\"}]}".formatted(data, i);
+                    return new Transaction(
+                            new Hash(0, 0, 0, i),
+                            Sample.ALICE,
+                            null,
+                            Amount.ZERO,
+                            Amount.ZERO,
+                            i,
+                            true,
+                            data,
+                            Bytes.wrap(logs.getBytes(UTF_8)));
+                })
+                .toList();
+        return new Block(9, Sample.hash(0xd9), A8.hash(), 0, transactions, List.of(), Bytes.wrap("{}".getBytes(UTF_8)));
+    }
+}

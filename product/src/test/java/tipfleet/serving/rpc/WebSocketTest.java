@@ -1,0 +1,181 @@
+package tipfleet.serving.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.api.Sample.A10;
+import static tipfleet.serving.api.Sample.A7;
+import static tipfleet.serving.api.Sample.A8;
+import static tipfleet.serving.api.Sample.A9;
+import static tipfleet.serving.api.Sample.B9;
+import static tipfleet.serving.api.Sample.WITH_LOGS;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.api.Sample;
+import tipfleet.serving.http.TestServer;
+import tools.jackson.databind.JsonNode;
+
+class WebSocketTest {
+    @AutoClose
+    private final TestServer replica = new TestServer();
+
+    private final HttpClient client = HttpClient.newHttpClient();
+
+    private final BlockingQueue<String> messages = new LinkedBlockingQueue<>();
+    private final CompletableFuture<Integer> closed = new CompletableFuture<>();
+    private final WebSocket socket = client.newWebSocketBuilder()
+            .buildAsync(URI.create("ws://127.0.0.1:" + replica.server.port() + "/rpc"), new Listener())
+            .join();
+
+    @AfterEach
+    void hangUp() {
+        client.shutdownNow();
+    }
+
+    @Test
+    void callsAreAnsweredAndRefusedAsOverHttp() throws Exception {
+        assertThat(call("eth_blockNumber", "").get("result").stringValue()).isEqualTo("0x9");
+        assertThat(call("eth_subscribe", "'syncing'").at("/error/code").intValue())
+                .isEqualTo(-32602);
+
+        replica.gate.mode = ManualGate.Mode.REFUSE;
+
+        assertThat(call("eth_blockNumber", "").at("/error/code").intValue()).isEqualTo(-32005);
+        assertThat(call("eth_subscribe", "'newHeads'").at("/error/code").intValue())
+                .isEqualTo(-32005);
+    }
+
+    @Test
+    void everyBlockOfABurstAndOfANewBranchIsAHead() throws Exception {
+        replica.gate.moveTo(A7);
+        String id = call("eth_subscribe", "'newHeads'").get("result").stringValue();
+
+        moveTo(A7, A8, A9, A10);
+        assertThat(notifications(3, id, "hash")).containsExactly("" + A8.hash(), "" + A9.hash(), "" + A10.hash());
+
+        moveTo(A7, A8, B9);
+        assertThat(notifications(1, id, "hash")).containsExactly("" + B9.hash());
+    }
+
+    @Test
+    void theLogsOfAnAbandonedBlockAreSentAgainAsRemoved() throws Exception {
+        replica.gate.moveTo(A7, A8);
+        call("eth_subscribe", "'logs',{'address':'" + Sample.ALICE + "'}");
+        String id = call("eth_subscribe", "'logs',{'address':'" + Sample.BOB + "'}")
+                .get("result")
+                .stringValue();
+
+        moveTo(A7, A8, WITH_LOGS);
+        assertThat(notifications(3, id, "removed")).containsOnly("false");
+
+        moveTo(A7, A8, A9, A10);
+        assertThat(notifications(3, id, "removed")).containsOnly("true");
+    }
+
+    @Test
+    void aSubscriptionMissesNothingWhileItIsRefusedAndEndsWhenTold() throws Exception {
+        replica.gate.moveTo(A7);
+        String id = call("eth_subscribe", "'newHeads'").get("result").stringValue();
+        replica.gate.mode = ManualGate.Mode.REFUSE;
+        moveTo(A7, A8);
+        assertThat(call("eth_chainId", "").has("error")).isTrue();
+
+        replica.gate.mode = ManualGate.Mode.CONFIRM;
+        assertThat(notifications(1, id, "number")).containsExactly("0x8");
+
+        assertThat(call("eth_unsubscribe", "'" + id + "'").get("result").booleanValue())
+                .isTrue();
+        moveTo(A7, A8, A9);
+        assertThat(call("eth_unsubscribe", "'" + id + "'").get("result").booleanValue())
+                .isFalse();
+    }
+
+    @Test
+    void subscriptionsAndMessagesAreBounded() throws Exception {
+        for (int i = 0; i < WebSocketSession.MAX_SUBSCRIPTIONS; i++) {
+            assertThat(call("eth_subscribe", "'newHeads'").has("result")).isTrue();
+        }
+        assertThat(call("eth_subscribe", "'newHeads'").has("error")).isTrue();
+
+        socket.sendText(" ".repeat(WebSocketUpgrade.MAX_MESSAGE_BYTES + 1), true);
+
+        assertThat(closed.get(30, TimeUnit.SECONDS)).isEqualTo(1009);
+    }
+
+    @Test
+    void aSubscriberIsToldWhenTheLedgerIsLost() throws Exception {
+        call("eth_subscribe", "'newHeads'");
+
+        replica.gate.ledgerLost = true;
+
+        assertThat(closed.get(30, TimeUnit.SECONDS)).isEqualTo(1011);
+    }
+
+    @Test
+    void aBadHandshakeIsAnswered() throws IOException {
+        String[] upgrade = {"Upgrade: websocket", "Connection: Upgrade", "Sec-WebSocket-Version: 13"};
+
+        assertThat(replica.get("/rpc", upgrade).status()).isEqualTo(400);
+        assertThat(replica.get("/rpc", "Upgrade: websocket").status()).isEqualTo(400);
+        assertThat(replica.get("/v1/tip", upgrade).status()).isEqualTo(404);
+    }
+
+    private JsonNode call(String method, String params) throws InterruptedException {
+        socket.sendText(RpcFixture.request(method, params).replace('\'', '"'), true)
+                .join();
+        return next();
+    }
+
+    private List<String> notifications(int count, String id, String field) throws InterruptedException {
+        List<String> values = new ArrayList<>();
+        while (values.size() < count) {
+            JsonNode notification = next();
+            assertThat(notification.at("/params/subscription").stringValue()).isEqualTo(id);
+            values.add(notification.at("/params/result/" + field).asString());
+        }
+        return values;
+    }
+
+    private JsonNode next() throws InterruptedException {
+        return RpcFixture.JSON.readTree(messages.poll(30, TimeUnit.SECONDS));
+    }
+
+    private void moveTo(Block... chain) {
+        replica.gate.moveTo(chain);
+        replica.server.tipChanged();
+    }
+
+    private final class Listener implements WebSocket.Listener {
+        private final StringBuilder text = new StringBuilder();
+
+        @Override
+        public CompletionStage<?> onText(WebSocket from, CharSequence data, boolean last) {
+            text.append(data);
+            if (last) {
+                messages.add(text.toString());
+                text.setLength(0);
+            }
+            from.request(1);
+            return null;
+        }
+
+        @Override
+        public CompletionStage<?> onClose(WebSocket from, int status, String reason) {
+            closed.complete(status);
+            return null;
+        }
+    }
+}
