@@ -11,7 +11,7 @@ name=tipfleet-$(sed -n 's/^version=//p' product/target/maven-archiver/pom.proper
 
 mkdir -p "target/$name/scripts"
 cp -R tipfleet target/tipfleet{,-lab}.jar target/lib etc docs ./*.md "target/$name"
-cp scripts/find-jdk.sh "target/$name/scripts"
+cp scripts/{find-jdk.sh,install} "target/$name/scripts"
 tar -C target --owner=0 --group=0 --mode=u+rw,go=u,go-w -czf "target/$name.tar.gz" "$name"
 rm -r "target/$name"
 echo "$PWD/target/$name.tar.gz"

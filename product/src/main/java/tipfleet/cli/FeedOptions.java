@@ -7,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.os.SetupException;
 
 /** How a publisher finds the feeds: in a local fleet's folder, or at URLs. */
@@ -26,8 +27,10 @@ public final class FeedOptions {
             return access.localUrls(Role.FEED);
         }
         for (URI feed : feeds) {
-            if (feed.getHost() == null || !List.of("http", "https").contains(String.valueOf(feed.getScheme()))) {
-                throw new SetupException("--feed takes URLs such as https://feed.example:7100");
+            try {
+                Hosts.endpoint(feed);
+            } catch (IllegalArgumentException e) {
+                throw new SetupException("--feed takes URLs such as https://feed.example:7100", e);
             }
         }
         return feeds;

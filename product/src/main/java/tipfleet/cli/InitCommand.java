@@ -5,52 +5,82 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tipfleet.runtime.net.Certificates;
-import tipfleet.runtime.net.Credentials;
-import tipfleet.runtime.net.Hosts;
+import tipfleet.runtime.authority.ClusterFolder;
+import tipfleet.runtime.authority.Holder;
+import tipfleet.runtime.net.CredentialRole;
 import tipfleet.runtime.os.SetupException;
 
 @Command(
         name = "init",
         description = {
-            "Make a cluster's secret, its certificate authority and a credentials folder for each host.",
-            "Run it again on the same folder to add hosts or renew their certificates."
+            "Prepare a deployment: a folder with credentials and settings for each coordinator and feed, one for all"
+                    + " replicas, one for all gateways, and one each for a publisher, an operator and monitoring.",
+            "Run it again on the same DIR to change the hosts or the archive."
         })
 final class InitCommand implements Callable<Integer> {
-    @Option(names = "--dir", required = true, description = "Where to keep them. Only DIR/hosts/HOST goes to a host.")
+    private static final String COMMA = "\\s*,\\s*";
+
+    @Option(names = "--dir", required = true, description = "Where to keep it all. Only DIR/hosts/NAME goes to a host.")
     private Path dir;
 
     @Option(
+            names = "--coordinators",
+            split = COMMA,
+            splitSynopsisLabel = ",",
+            paramLabel = "[ID=]HOST[:PORT]",
+            description = "The name or IP address of each coordinator's host: 1, 3 or 5 of them. The port is 7100.")
+    private @Nullable List<String> coordinators;
+
+    @Option(
+            names = "--feeds",
+            split = COMMA,
+            splitSynopsisLabel = ",",
+            paramLabel = "[ID=]HOST[:PORT]",
+            description = "The same for each feed. The port is 7110.")
+    private @Nullable List<String> feeds;
+
+    @Mixin
+    private ArchiveOptions archive;
+
+    @Option(
             names = "--hosts",
-            required = true,
-            split = "\\s*,\\s*",
+            split = COMMA,
             splitSynopsisLabel = ",",
             paramLabel = "HOST",
-            description = "The name or IP address by which each host is reached.")
-    private List<String> hosts;
+            description = "For tests, in place of the above: make or renew credentials that may do everything, for each"
+                    + " of these hosts, and no settings.")
+    private @Nullable List<String> hosts;
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
-        for (String host : hosts) {
-            if (!Hosts.isValid(host)) {
-                throw new SetupException("'" + host + "' is not a host name or an IP address");
-            }
+        if (hosts != null) {
+            List<Holder> holders = hosts.stream()
+                    .map(host -> new Holder(host, CredentialRole.ANY, host))
+                    .toList();
+            ClusterFolder cluster = ClusterFolder.openOrCreate(dir);
+            holders.forEach(cluster::issue);
+            holders.forEach(cluster::renew);
+            cluster.save();
+            System.out.printf(
+                    "Made credentials for %d hosts. Copy %s to each host, and give it as --credentials.%n",
+                    hosts.size(), cluster.hosts().resolve("HOST"));
+            return 0;
         }
-        if (!Credentials.existIn(dir)) {
-            Credentials.generate().save(dir);
+        if (coordinators == null || feeds == null) {
+            throw new SetupException("give --coordinators, --feeds and --archive");
         }
-        Credentials credentials = Credentials.load(dir);
-        Certificates authority = Certificates.authority(dir, credentials.cluster());
-        for (String host : hosts) {
-            Path folder = dir.resolve("hosts").resolve(host);
-            credentials.save(folder);
-            authority.issue(host, folder);
+        Deployment deployment = Deployment.of(coordinators, feeds, archive.required());
+        ClusterFolder cluster = ClusterFolder.openOrCreate(dir);
+        deployment.writeTo(cluster);
+        System.out.println("Each of these folders is ready for its hosts, where `scripts/install FOLDER` starts it:");
+        for (Holder holder : cluster.holders()) {
+            String where = holder.host() == null ? "any " + holder.role() : holder.host();
+            System.out.printf("  %-40s %s%n", cluster.folder(holder), where);
         }
-        System.out.printf(
-                "Made credentials for %d hosts of %s. Copy %s to each host, and give it as --credentials.%n",
-                hosts.size(), credentials, dir.resolve("hosts").resolve("HOST"));
         return 0;
     }
 }

@@ -38,6 +38,7 @@ public final class Main {
             StatusCommand.class,
             ExportCommand.class,
             InitCommand.class,
+            CredentialsCommand.class,
             CoordinatorCommand.class,
             FeedCommand.class,
             ReplicaCommand.class,
@@ -61,7 +62,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        Lifecycle.keepAddressesBriefly();
+        Lifecycle.configureNames();
         System.exit(commandLine(COMMANDS, System.getenv(), args).execute(args));
     }
 

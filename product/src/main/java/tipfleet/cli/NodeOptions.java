@@ -1,11 +1,17 @@
 package tipfleet.cli;
 
 import java.nio.file.Path;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.SetupException;
@@ -13,8 +19,10 @@ import tipfleet.storage.archive.Archive;
 
 /** The options that every node has. */
 public final class NodeOptions {
-    @Option(names = "--id", required = true, description = "This node's name in the cluster, such as replica-17.")
-    private String id;
+    private static final int MAX_ID_LENGTH = 63;
+
+    @Option(names = "--id", description = "This node's name in the fleet. Default: its role, address and port.")
+    private @Nullable String id;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "The folder for this node's state.")
     private Path data;
@@ -42,16 +50,27 @@ public final class NodeOptions {
     @Option(
             names = "--advertise",
             paramLabel = "HOST",
-            description = "The name by which other nodes reach this one, if that is not --host.")
+            description = "The name by which other nodes reach this one. Default: --host, or if that is 0.0.0.0, the"
+                    + " certificate's host or else the address that reaches the coordinators.")
     private @Nullable String advertise;
 
     @Mixin
     private ArchiveOptions archiveOptions;
 
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
     private @Nullable Network network;
     private @Nullable Archive archive;
 
     public String id() {
+        if (id == null) {
+            Endpoint self = network().advertised(port());
+            String name =
+                    String.join("-", command.name(), self.host().replace(':', '-'), Integer.toString(self.port()));
+            // A long host name gives way to its hash.
+            return name.length() <= MAX_ID_LENGTH ? name : "%.54s-%08x".formatted(name, name.hashCode());
+        }
         if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
             throw new SetupException("--id takes 1 to 63 letters, digits, dots, hyphens and underscores");
         }
@@ -86,10 +105,19 @@ public final class NodeOptions {
     }
 
     private Network openNetwork() {
-        Network network = new Network(Credentials.load(credentials), host, advertise == null ? host : advertise);
-        if (advertise == null && network.listenAddress(port()).getAddress().isAnyLocalAddress()) {
-            throw new SetupException("--host " + host + " needs --advertise, the name by which others reach this node");
+        Credentials loaded = Credentials.load(credentials);
+        if (advertise != null) {
+            return new Network(loaded, host, advertise);
         }
-        return network;
+        if (!Set.of("0.0.0.0", "::", "[::]").contains(host)) {
+            return new Network(loaded, host, host);
+        }
+        Seats coordinators = command.findOption("--coordinators").getValue();
+        return new Network(
+                loaded,
+                host,
+                loaded.certifiedHost()
+                        .orElseGet(() ->
+                                Hosts.ownAddressToward(coordinators.endpoints().values())));
     }
 }

@@ -1,7 +1,6 @@
 package tipfleet.lab.chaos;
 
 import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -87,11 +86,7 @@ final class Testbed implements AutoCloseable {
 
     void stallImports(LocalNode replica, Duration length) throws IOException, InterruptedException {
         String path = "/v1/drills/stall-imports?for=" + length.toMillis() + "ms";
-        api.send(
-                HttpRequest.newBuilder(api.uri(Ports.internal(replica.endpoint()), path))
-                        .POST(HttpRequest.BodyPublishers.noBody()),
-                JsonNode.class,
-                DRILL_TIMEOUT);
+        api.postBytes(api.uri(Ports.internal(replica.endpoint()), path), new byte[0], DRILL_TIMEOUT);
     }
 
     boolean isReady(LocalNode node) throws InterruptedException {

@@ -1,11 +1,11 @@
 package tipfleet.coordinator.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.coordinator.node.HollowFleet.until;
 
 import java.net.URI;
-import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -115,10 +115,8 @@ class AdminIT {
             /v1/members/replace   | {"seat": "coordinator-0", "address": "host:65535"}  | 400 | port
             """)
     void aBadRequestToAFollowerNamesItsCause(String path, String body, int status, String cause) throws Exception {
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        fleet.followers().getFirst().url().resolve(path))
-                .POST(HttpRequest.BodyPublishers.ofString(body));
-        assertThatThrownBy(() -> fleet.api.send(request, JsonNode.class, PATIENCE))
+        URI route = fleet.followers().getFirst().url().resolve(path);
+        assertThatThrownBy(() -> fleet.api.postBytes(route, body.getBytes(UTF_8), PATIENCE))
                 .hasMessageContaining(cause)
                 .isInstanceOfSatisfying(
                         ApiException.class, e -> assertThat(e.status()).isEqualTo(status));

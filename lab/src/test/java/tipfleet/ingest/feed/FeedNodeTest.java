@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -140,11 +142,8 @@ class FeedNodeTest {
                         "finalized:",
                         "safe=5&finalized=6",
                         "finalized:")
-                .forEach((query, text) -> assertThatThrownBy(() -> api.send(
-                                HttpRequest.newBuilder(url.resolve("/v1/blocks?" + query))
-                                        .POST(HttpRequest.BodyPublishers.ofByteArray(child)),
-                                Map.class,
-                                EVENTUALLY))
+                .forEach((query, text) -> assertThatThrownBy(() -> api.post(
+                                url.resolve("/v1/blocks?" + query), "application/json", child, Map.class, EVENTUALLY))
                         .hasMessageContaining(text)
                         .isInstanceOfSatisfying(
                                 ApiException.class, e -> assertThat(e.status()).isEqualTo(400)));
@@ -221,12 +220,18 @@ class FeedNodeTest {
     }
 
     @Test
-    void aBodyOfUnknownLengthIsCutOffAtTheLimit() {
+    void aBodyOfUnknownLengthIsCutOffAtTheLimit() throws Exception {
         byte[] spaces = " ".repeat(2 * MAX_REQUEST_BYTES).getBytes(UTF_8);
         HttpRequest.Builder chunked = HttpRequest.newBuilder(url.resolve("/v1/blocks"))
                 .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(spaces)));
 
-        assertThatThrownBy(() -> api.send(chunked, Map.class, EVENTUALLY)).hasMessageContaining("over the limit");
+        chunked.header("Authorization", "Bearer " + network.credentials().secret());
+
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            assertThat(http.send(chunked.build(), HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains("over the limit");
+        }
     }
 
     @Test

@@ -51,7 +51,8 @@ class OrdinaryHostsIT {
             awaitLive();
             assertThat(feed("").awaitExit(TRY_AGAIN)).contains("in use");
         }
-        assertThat(feed("", "--host", "0.0.0.0").awaitExit(WRONG_SETTING)).contains("needs certificates");
+        assertThat(feed("", "--host", "0.0.0.0", "--advertise", "localhost").awaitExit(WRONG_SETTING))
+                .contains("needs certificates");
     }
 
     @Test

@@ -1,10 +1,15 @@
 package tipfleet.coordinator.node;
 
+import static tipfleet.runtime.net.CredentialRole.COORDINATOR;
+import static tipfleet.runtime.net.CredentialRole.MONITOR;
+import static tipfleet.runtime.net.CredentialRole.OPERATOR;
+
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -47,7 +52,7 @@ final class AdminRoutes {
     }
 
     void addTo(ApiServer server) {
-        server.route("GET", "/v1/fleet", this::fleet)
+        server.route("GET", "/v1/fleet", Set.of(OPERATOR, MONITOR, COORDINATOR), this::fleet)
                 .route("POST", "/v1/drain", this::drain)
                 .route("POST", "/v1/members/replace", this::replace)
                 .route("POST", "/v1/restore", this::restore);

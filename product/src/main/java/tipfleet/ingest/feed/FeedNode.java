@@ -1,11 +1,16 @@
 package tipfleet.ingest.feed;
 
+import static tipfleet.runtime.net.CredentialRole.MONITOR;
+import static tipfleet.runtime.net.CredentialRole.OPERATOR;
+import static tipfleet.runtime.net.CredentialRole.PUBLISHER;
+
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,10 +81,12 @@ public final class FeedNode implements AutoCloseable {
         api.route(
                         "POST",
                         "/v1/blocks",
+                        Set.of(PUBLISHER),
                         new PublishRoute(new BodyBudget(settings.maxRequestBytes()), intake, registrar, metrics))
                 .route(
                         "GET",
                         "/v1/ledger",
+                        Set.of(PUBLISHER, OPERATOR, MONITOR),
                         call -> call.respondJson(
                                 200,
                                 ChainViews.ledger(

@@ -2,7 +2,6 @@ package tipfleet.ingest.publish;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -108,9 +107,7 @@ public final class FeedClient {
     }
 
     public LedgerView ledger() throws IOException, InterruptedException {
-        return retrying(
-                feed -> api.send(HttpRequest.newBuilder(feed.resolve("/v1/ledger")), LedgerView.class, READ_TIMEOUT),
-                SILENCE);
+        return retrying(feed -> api.get(feed.resolve("/v1/ledger"), LedgerView.class, READ_TIMEOUT), SILENCE);
     }
 
     private Receipt post(byte[] body, String mediaType, PostQuery query) throws IOException, InterruptedException {
@@ -118,12 +115,7 @@ public final class FeedClient {
                 .plusSeconds(body.length / SLOWEST_BYTES_PER_SECOND)
                 .plus(query.awaitTip() ? TIP_WAIT : Duration.ZERO);
         return retrying(
-                feed -> api.send(
-                        HttpRequest.newBuilder(feed.resolve(query.path()))
-                                .header("Content-Type", mediaType)
-                                .POST(HttpRequest.BodyPublishers.ofByteArray(body)),
-                        Receipt.class,
-                        timeout),
+                feed -> api.post(feed.resolve(query.path()), mediaType, body, Receipt.class, timeout),
                 SILENCE.plusMillis(body.length / USUAL_BYTES_PER_MILLISECOND));
     }
 

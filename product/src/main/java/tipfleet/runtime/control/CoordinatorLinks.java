@@ -1,5 +1,8 @@
 package tipfleet.runtime.control;
 
+import static tipfleet.runtime.net.CredentialRole.FEED;
+import static tipfleet.runtime.net.CredentialRole.REPLICA;
+
 import io.netty.channel.EventLoopGroup;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,10 +29,12 @@ public final class CoordinatorLinks implements AutoCloseable {
     /** Room for the largest chain, which is about 3,000 blocks of 250 bytes, and a roster of 5,000 replicas. */
     private static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-    public static final Service<ToCoordinator, ForReplica> REPLICA_SERVICE =
-            Service.of("replica/2", ToCoordinator.class, ForReplica.class, MAX_MESSAGE_BYTES);
-    public static final Service<FromFeed, ForFeed> FEED_SERVICE =
-            Service.of("feed/2", FromFeed.class, ForFeed.class, MAX_MESSAGE_BYTES);
+    public static final Service<ToCoordinator, ForReplica> REPLICA_SERVICE = Service.of(
+                    "replica/2", ToCoordinator.class, ForReplica.class, MAX_MESSAGE_BYTES)
+            .dialledBy(REPLICA);
+    public static final Service<FromFeed, ForFeed> FEED_SERVICE = Service.of(
+                    "feed/2", FromFeed.class, ForFeed.class, MAX_MESSAGE_BYTES)
+            .dialledBy(FEED);
 
     private record Uplink<U>(Link<U> link) implements Outbox<U> {
         @Override

@@ -1,5 +1,7 @@
 package tipfleet.runtime.control;
 
+import static tipfleet.runtime.net.CredentialRole.GATEWAY;
+
 import io.netty.channel.EventLoop;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +18,7 @@ import tipfleet.runtime.net.Service;
 public final class RosterLinks implements AutoCloseable {
     /** Nothing is sent up. A roster of 5,000 replicas with long names takes about 2 MB. */
     public static final Service<Boolean, ForGateway> SERVICE =
-            Service.of("roster/1", Boolean.class, ForGateway.class, 4 << 20);
+            Service.of("roster/1", Boolean.class, ForGateway.class, 4 << 20).dialledBy(GATEWAY);
 
     private final Map<Outbox<Boolean>, Roster> copies = new HashMap<>();
     private final Consumer<Roster> listener;

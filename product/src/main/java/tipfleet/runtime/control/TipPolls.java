@@ -1,5 +1,9 @@
 package tipfleet.runtime.control;
 
+import static tipfleet.runtime.net.CredentialRole.COORDINATOR;
+import static tipfleet.runtime.net.CredentialRole.GATEWAY;
+import static tipfleet.runtime.net.CredentialRole.REPLICA;
+
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -96,7 +100,7 @@ public final class TipPolls implements AutoCloseable {
     }
 
     private static Service<Long, ForPoller> service(String name) {
-        return Service.of(name, Long.class, ForPoller.class, 1 << 16);
+        return Service.of(name, Long.class, ForPoller.class, 1 << 16).dialledBy(REPLICA, GATEWAY, COORDINATOR);
     }
 
     private TipPolls dial() {

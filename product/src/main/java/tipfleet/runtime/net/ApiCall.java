@@ -1,9 +1,22 @@
 package tipfleet.runtime.net;
 
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +26,17 @@ import tools.jackson.core.JacksonException;
 public final class ApiCall {
     private static final int MAX_JSON_BYTES = 1 << 20;
 
-    private final HttpExchange exchange;
+    private final ServedConnection connection;
+    private final HttpRequest request;
+    private final QueryStringDecoder target;
+    private final HttpHeaders answerHeaders = new DefaultHttpHeaders();
+    private boolean answered;
+    private boolean allowsAnother;
 
-    ApiCall(HttpExchange exchange) {
-        this.exchange = exchange;
+    ApiCall(ServedConnection connection, HttpRequest request) {
+        this.connection = connection;
+        this.request = request;
+        target = new QueryStringDecoder(request.uri().replaceFirst("^https?://[^/?]*", ""));
     }
 
     /** The decoded path segment at that place: in {@code /v1/stored/0xab}, segment 2 is the hash. */
@@ -26,8 +46,7 @@ public final class ApiCall {
 
     /** A query parameter's first value. */
     public @Nullable String parameter(String name) {
-        List<String> values =
-                new QueryStringDecoder(exchange.getRequestURI()).parameters().get(name);
+        List<String> values = target.parameters().get(name);
         return values == null ? null : values.getFirst();
     }
 
@@ -41,12 +60,12 @@ public final class ApiCall {
     }
 
     public @Nullable String header(String name) {
-        return exchange.getRequestHeaders().getFirst(name);
+        return request.headers().get(name);
     }
 
     /** The body as it arrives. The caller bounds it, and leaves it open. */
     public InputStream body() {
-        return exchange.getRequestBody();
+        return connection.body();
     }
 
     /** A JSON body of up to 1 MiB. */
@@ -63,7 +82,7 @@ public final class ApiCall {
     }
 
     public void setHeader(String name, String value) {
-        exchange.getResponseHeaders().set(name, value);
+        answerHeaders.set(name, value);
     }
 
     public void respondJson(int status, Object value) throws IOException {
@@ -71,18 +90,70 @@ public final class ApiCall {
     }
 
     public void respond(int status, String contentType, byte[] body) throws IOException {
-        setHeader("Content-Type", contentType);
-        setHeader("X-Content-Type-Options", "nosniff");
-        boolean withBody = body.length > 0 && !exchange.getRequestMethod().equals("HEAD");
-        exchange.sendResponseHeaders(status, withBody ? body.length : -1);
-        if (withBody) {
-            exchange.getResponseBody().write(body);
-            exchange.getResponseBody().flush();
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(answerHeaders)
+                .set("Content-Type", contentType)
+                .set("Content-Length", body.length)
+                .set("Date", DateFormatter.format(Date.from(Instant.now())))
+                .set("X-Content-Type-Options", "nosniff");
+        answered = true;
+        allowsAnother =
+                request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request) && !connection.withholdsBody();
+        HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), allowsAnother);
+        connection.send(response);
+    }
+
+    /** Answers with the error, unless an answer has gone out already. */
+    void fail(ApiException error) throws IOException {
+        if (!answered) {
+            if (error.retryable()) {
+                setHeader("Retry-After", "1");
+            }
+            respondJson(error.status(), error.body());
         }
     }
 
+    void requireWellFormed() {
+        if (request.decoderResult().cause() instanceof TooLongFrameException) {
+            throw new ApiException(431, "too_large", "the request line or the headers are over 16 KiB");
+        }
+        if (request.decoderResult().isFailure()) {
+            throw ApiException.badRequest("the request is not valid HTTP");
+        }
+        int hosts = request.headers().getAll(HttpHeaderNames.HOST).size();
+        if (hosts > 1 || (hosts == 0 && request.protocolVersion().equals(HttpVersion.HTTP_1_1))) {
+            throw ApiException.badRequest("a request has exactly one Host header");
+        }
+        try {
+            target.path();
+            target.parameters();
+        } catch (IllegalArgumentException e) {
+            throw ApiException.badRequest("the URL has a malformed escape");
+        }
+    }
+
+    /** Whether the call was answered, and its connection can carry another. */
+    boolean allowsAnother() {
+        return allowsAnother;
+    }
+
+    String method() {
+        return request.method().name();
+    }
+
+    @Nullable
+    Principal peer() {
+        return connection.peer();
+    }
+
     List<String> segments() {
-        return ApiServer.split(exchange.getRequestURI().getPath());
+        return split(target.path());
+    }
+
+    static List<String> split(String path) {
+        return List.of(path.replaceFirst("^/", "").split("/", -1));
     }
 
     private static <T> T parsed(String what, String text, Function<String, T> parse) {

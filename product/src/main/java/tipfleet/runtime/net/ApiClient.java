@@ -1,17 +1,20 @@
 package tipfleet.runtime.net;
 
+import static tipfleet.runtime.net.CredentialRole.FEED;
+import static tipfleet.runtime.net.CredentialRole.GATEWAY;
+import static tipfleet.runtime.net.CredentialRole.REPLICA;
+
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
@@ -20,105 +23,111 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Calls an {@link ApiServer} with the cluster's token. An error answer is thrown as {@link ApiException}, and no
- * answer within the timeout as {@link IOException}.
+ * Calls an {@link ApiServer}, with this process's certificate or, on loopback, with the secret. An error answer is thrown
+ * as {@link ApiException}, and no answer within the timeout as {@link IOException}. A request may arrive twice.
  */
 public final class ApiClient implements AutoCloseable {
+    private static final String JSON = "application/json";
+
     private final Credentials credentials;
     private final Supplier<@Nullable FleetId> fleet;
-    private final HttpClient http;
+    private final HttpConnections plain;
+    private final HttpConnections secure;
 
     public ApiClient(Credentials credentials) {
         this(credentials, () -> null, null);
     }
 
     ApiClient(Credentials credentials, Supplier<@Nullable FleetId> fleet, @Nullable InetAddress source) {
-        this.fleet = fleet;
         this.credentials = credentials;
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .localAddress(source);
-        if (credentials.tls() != null) {
-            builder.sslContext(credentials.tls());
-        }
-        http = builder.build();
+        this.fleet = fleet;
+        plain = new HttpConnections(source, null);
+        secure = new HttpConnections(
+                source, (channel, server) -> credentials.channels().connect(channel, server, this::mayAnswer));
     }
 
     /** The URL of a path, with its query, on a node of this cluster. */
     public URI uri(Endpoint node, String path) {
-        return URI.create((credentials.tls() == null ? "http://" : "https://") + node + path);
+        return URI.create((credentials.hasCertificates() ? "https://" : "http://") + node + path);
     }
 
     public <T> T get(URI uri, Class<T> type, Duration timeout) throws IOException, InterruptedException {
-        return send(HttpRequest.newBuilder(uri), type, timeout);
+        return parsed(uri, send(HttpMethod.GET, uri, JSON, new byte[0], timeout), type);
     }
 
     /** Posts {@code body} as JSON. */
     public <T> T post(URI uri, Object body, Class<T> type, Duration timeout) throws IOException, InterruptedException {
-        return send(
-                HttpRequest.newBuilder(uri)
-                        .header("Content-Type", "application/json")
-                        .POST(HttpRequest.BodyPublishers.ofByteArray(Mappers.JSON.writeValueAsBytes(body))),
-                type,
-                timeout);
+        return post(uri, JSON, Mappers.JSON.writeValueAsBytes(body), type, timeout);
     }
 
-    /** Sends any request, and reads its answer as JSON. The timeout covers the whole exchange. */
-    public <T> T send(HttpRequest.Builder request, Class<T> type, Duration timeout)
+    /** Posts bytes as they are, and reads the answer as JSON. */
+    public <T> T post(URI uri, String contentType, byte[] body, Class<T> type, Duration timeout)
             throws IOException, InterruptedException {
-        return send(request, body -> Mappers.JSON.readValue(body, type), timeout);
+        return parsed(uri, send(HttpMethod.POST, uri, contentType, body, timeout), type);
     }
 
-    /** Posts bytes, and gives the answer's. */
+    /** Posts bytes, and returns those of the answer. */
     public byte[] postBytes(URI uri, byte[] body, Duration timeout) throws IOException, InterruptedException {
-        return send(
-                HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofByteArray(body)),
-                bytes -> bytes,
-                timeout);
-    }
-
-    private <T> T send(HttpRequest.Builder request, Function<byte[], T> reader, Duration timeout)
-            throws IOException, InterruptedException {
-        FleetId ours = fleet.get();
-        if (ours != null) {
-            request.setHeader(ApiServer.FLEET_HEADER, ours.toString());
-        }
-        HttpRequest authorized = request.setHeader("Authorization", "Bearer " + credentials.secret())
-                .build();
-        HttpResponse<byte[]> response = exchange(authorized, timeout);
-        try {
-            if (response.statusCode() / 100 == 2) {
-                return reader.apply(response.body());
-            }
-            JsonNode error = Mappers.JSON.readTree(response.body()).path("error");
-            throw new ApiException(
-                    response.statusCode(),
-                    error.path("code").asString("unknown"),
-                    error.path("message").asString("HTTP " + response.statusCode()));
-        } catch (JacksonException e) {
-            throw new IOException(authorized.uri() + " gave HTTP " + response.statusCode() + " and no valid JSON", e);
-        }
+        return send(HttpMethod.POST, uri, "application/octet-stream", body, timeout);
     }
 
     @Override
     public void close() {
-        http.shutdownNow();
+        plain.close();
+        secure.close();
     }
 
-    private HttpResponse<byte[]> exchange(HttpRequest request, Duration timeout)
+    /** A group's certificate proves no host, so it counts only as a replica's, and only to the nodes that call those. */
+    private boolean mayAnswer(Principal server) {
+        return !server.isGroup()
+                || (server.role() == REPLICA && credentials.role().isAmong(Set.of(REPLICA, FEED, GATEWAY)));
+    }
+
+    private byte[] send(HttpMethod method, URI uri, String contentType, byte[] body, Duration timeout)
             throws IOException, InterruptedException {
-        // A request's own timeout ends at the headers, and a paused node can stop after them.
-        CompletableFuture<HttpResponse<byte[]>> pending =
-                http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+        Endpoint server = Hosts.endpoint(uri);
+        boolean tls = Hosts.isSecure(uri);
+        if (tls && !credentials.hasCertificates()) {
+            throw new IOException(uri + " needs credentials with a certificate, from `tipfleet init`");
+        }
+        String path = uri.getRawPath().isEmpty() ? "/" : uri.getRawPath();
+        HttpRequest head = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1, method, uri.getRawQuery() == null ? path : path + "?" + uri.getRawQuery());
+        HttpHeaders headers = head.headers().set(HttpHeaderNames.HOST, server.toString());
+        if (method.equals(HttpMethod.POST)) {
+            headers.set(HttpHeaderNames.CONTENT_TYPE, contentType).setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        }
+        if (!credentials.hasCertificates()) {
+            headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + credentials.secret());
+        }
+        FleetId ours = fleet.get();
+        if (ours != null) {
+            headers.set(ApiServer.FLEET_HEADER, ours.toString());
+        }
+        HttpConnections.Answer answer = (tls ? secure : plain).exchange(server, head, body, timeout);
+        if (answer.status() / 100 == 2) {
+            return answer.body();
+        }
+        throw failure(uri, answer);
+    }
+
+    private static ApiException failure(URI uri, HttpConnections.Answer answer) throws IOException {
         try {
-            return pending.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException e) {
-            throw new IOException("cannot reach " + request.uri().getAuthority() + ": " + e.getCause(), e);
-        } catch (TimeoutException e) {
-            throw new IOException(request.uri().getAuthority() + " gave no answer in " + timeout.toMillis() + " ms", e);
-        } finally {
-            pending.cancel(true);
+            JsonNode error = Mappers.JSON.readTree(answer.body()).path("error");
+            return new ApiException(
+                    answer.status(),
+                    error.path("code").asString("unknown"),
+                    error.path("message").asString("HTTP " + answer.status()));
+        } catch (JacksonException e) {
+            throw new IOException(uri + " gave HTTP " + answer.status() + " and no valid JSON", e);
+        }
+    }
+
+    private static <T> T parsed(URI uri, byte[] answer, Class<T> type) throws IOException {
+        try {
+            return Mappers.JSON.readValue(answer, type);
+        } catch (JacksonException e) {
+            throw new IOException(uri + " gave no valid JSON", e);
         }
     }
 }

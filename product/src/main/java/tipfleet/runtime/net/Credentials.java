@@ -3,64 +3,124 @@ package tipfleet.runtime.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
-import javax.net.ssl.SSLContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.SetupException;
 
 /**
- * What lets a process into a cluster.
+ * What lets a process into a cluster, and what it lets in. See {@link CredentialFiles}.
  *
- * @param cluster the cluster's name, which labels its data folders
- * @param secret the bearer token, and the key that links prove knowledge of
- * @param tls this host's certificate and the cluster's authority; without them a node stays on loopback
+ * <p>A folder with certificates is read again whenever it changes, so they rotate without a restart. Without
+ * certificates a node stays on loopback, and the secret is the only credential.
  */
-public record Credentials(
-        String cluster, String secret, @Nullable SSLContext tls) {
-    private static final String CLUSTER_FILE = "cluster";
-    private static final String SECRET_FILE = "secret";
+public final class Credentials {
+    private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final int MIN_SECRET_LENGTH = 16;
+    private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
+    private static final List<String> WATCHED = List.of(
+            CredentialFiles.SECRET,
+            CredentialFiles.HOST_KEY,
+            CredentialFiles.AUTHORITIES,
+            CredentialFiles.REVOKED,
+            CredentialFiles.TOKENS);
+
+    /** The tokens are by their digests. */
+    private record Content(
+            List<String> secrets,
+            Map<String, CredentialRole> tokens,
+            @Nullable TlsIdentity tls) {}
+
+    private final String cluster;
+    private final TlsChannels channels = new TlsChannels(this);
+    private volatile Content content;
+
+    private Credentials(String cluster, Content content) {
+        this.cluster = cluster;
+        this.content = content;
+    }
 
     /** A new cluster's name and secret. */
     public static Credentials generate() {
-        return new Credentials(randomHex(8), randomHex(32), null);
+        List<String> secrets = List.of(randomHex(32));
+        return new Credentials(randomHex(8), new Content(secrets, asTokens(secrets), null));
     }
 
     /** Reads a folder that {@code tipfleet init} or {@code tipfleet up} made. */
-    public static Credentials load(Path directory) {
+    public static Credentials load(Path folder) {
         try {
-            String secret = Files.readString(directory.resolve(SECRET_FILE)).strip();
-            if (secret.length() < MIN_SECRET_LENGTH) {
-                throw new SetupException("the secret in " + directory + " has under 16 characters");
+            List<ByteBuffer> files = fingerprint(folder);
+            Credentials loaded = new Credentials(
+                    Files.readString(folder.resolve(CredentialFiles.CLUSTER)).strip(), read(folder));
+            if (loaded.hasCertificates()) {
+                Thread.ofPlatform().daemon().name("credentials").start(() -> loaded.watch(folder, files));
             }
-            return new Credentials(
-                    Files.readString(directory.resolve(CLUSTER_FILE)).strip(), secret, Certificates.load(directory));
-        } catch (IOException | GeneralSecurityException e) {
+            return loaded;
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new SetupException(
-                    "cannot read the credentials in " + directory + " (`tipfleet init` makes them): " + e, e);
+                    "cannot read the credentials in " + folder + " (`tipfleet init` makes them): " + e, e);
         }
     }
 
-    public static boolean existIn(Path directory) {
-        return Files.exists(directory.resolve(CLUSTER_FILE));
+    public static boolean existIn(Path folder) {
+        return Files.exists(folder.resolve(CredentialFiles.CLUSTER));
+    }
+
+    public static String randomHex(int bytes) {
+        byte[] random = new byte[bytes];
+        new SecureRandom().nextBytes(random);
+        return HexFormat.of().formatHex(random);
     }
 
     /** Writes the name and the secret. */
-    public void save(Path directory) throws IOException {
-        DurableFiles.createDirectories(directory);
-        DurableFiles.writePrivate(directory.resolve(SECRET_FILE), (secret + "\n").getBytes(UTF_8));
-        DurableFiles.write(directory.resolve(CLUSTER_FILE), (cluster + "\n").getBytes(UTF_8));
+    public void save(Path folder) throws IOException {
+        DurableFiles.createDirectories(folder);
+        DurableFiles.writePrivate(folder.resolve(CredentialFiles.SECRET), (secret() + "\n").getBytes(UTF_8));
+        DurableFiles.write(folder.resolve(CredentialFiles.CLUSTER), (cluster + "\n").getBytes(UTF_8));
     }
 
-    /** Compares in constant time. */
-    public boolean isSecret(String offered) {
-        return MessageDigest.isEqual(offered.getBytes(UTF_8), secret.getBytes(UTF_8));
+    /** The cluster's name, which labels its data folders. */
+    public String cluster() {
+        return cluster;
+    }
+
+    /** The secret that this process proves on links. */
+    public String secret() {
+        return content.secrets().getFirst();
+    }
+
+    public boolean hasCertificates() {
+        return content.tls() != null;
+    }
+
+    public CredentialRole role() {
+        TlsIdentity tls = content.tls();
+        return tls == null ? CredentialRole.ANY : tls.self().role();
+    }
+
+    /** The host that the certificate is for, unless it is a group's. */
+    public Optional<String> certifiedHost() {
+        return Optional.ofNullable(content.tls())
+                .flatMap(tls -> tls.self().hosts().stream().findFirst());
+    }
+
+    /** When the certificate stops working, if there is one. */
+    public Optional<Instant> expiry() {
+        return Optional.ofNullable(content.tls()).map(TlsIdentity::expiry);
     }
 
     @Override
@@ -68,9 +128,101 @@ public record Credentials(
         return "cluster " + cluster;
     }
 
-    private static String randomHex(int bytes) {
-        byte[] random = new byte[bytes];
-        new SecureRandom().nextBytes(random);
-        return HexFormat.of().formatHex(random);
+    List<String> acceptedSecrets() {
+        return content.secrets();
+    }
+
+    /** Only digests are compared, so the time that this takes tells nothing about a token. */
+    @Nullable
+    CredentialRole roleOfToken(String token) {
+        return content.tokens().get(CredentialFiles.tokenDigest(token));
+    }
+
+    @Nullable
+    TlsIdentity tls() {
+        return content.tls();
+    }
+
+    TlsChannels channels() {
+        return channels;
+    }
+
+    private void watch(Path folder, List<ByteBuffer> loaded) {
+        List<ByteBuffer> seen = loaded;
+        String lastFailure = "";
+        while (true) {
+            try {
+                Thread.sleep(WATCH_PERIOD);
+                List<ByteBuffer> files = fingerprint(folder);
+                if (!files.equals(seen)) {
+                    seen = files;
+                    replace(read(folder), files.equals(fingerprint(folder)), folder);
+                }
+            } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+                if (!e.toString().equals(lastFailure)) {
+                    LOG.warn("keeping the old credentials, since those in {} cannot be used: {}", folder, e.toString());
+                }
+                lastFailure = e.toString();
+            } catch (InterruptedException e) {
+                return;
+            }
+        }
+    }
+
+    /** A folder that is being copied may lack a file for a moment, which must not open anything up. */
+    private void replace(Content fresh, boolean steady, Path folder) throws IOException {
+        TlsIdentity before = content.tls();
+        TlsIdentity after = fresh.tls();
+        if (after == null || (before != null && !after.revoked().containsAll(before.revoked()))) {
+            throw new IOException("a certificate or a revocation is missing");
+        }
+        if (fresh.tokens().containsValue(CredentialRole.ANY)
+                && !content.tokens().containsValue(CredentialRole.ANY)) {
+            throw new IOException("the list of tokens is missing");
+        }
+        if (steady) {
+            content = fresh;
+            LOG.info("took the new credentials in {}", folder);
+            channels.closeDistrusted(after);
+        }
+    }
+
+    private static Content read(Path folder) throws IOException, GeneralSecurityException {
+        TlsIdentity tls = Files.exists(folder.resolve(CredentialFiles.HOST_KEY)) ? TlsIdentity.read(folder) : null;
+        if (tls != null && !tls.self().role().isNode()) {
+            return new Content(List.of(randomHex(32)), Map.of(), tls);
+        }
+        List<String> secrets = CredentialFiles.lines(folder.resolve(CredentialFiles.SECRET));
+        if (secrets.isEmpty() || secrets.stream().anyMatch(secret -> secret.length() < MIN_SECRET_LENGTH)) {
+            throw new IOException("the secret is missing, or has under 16 characters");
+        }
+        Path tokens = folder.resolve(CredentialFiles.TOKENS);
+        boolean secretIsToken =
+                Files.notExists(tokens) && (tls == null || tls.self().role() == CredentialRole.ANY);
+        return new Content(secrets, secretIsToken ? asTokens(secrets) : readTokens(tokens), tls);
+    }
+
+    private static Map<String, CredentialRole> readTokens(Path file) throws IOException {
+        Map<String, CredentialRole> tokens = new HashMap<>();
+        for (String line : CredentialFiles.lines(file)) {
+            String[] digestAndRole = line.split(" ", 2);
+            tokens.put(digestAndRole[0], CredentialRole.parse(digestAndRole[digestAndRole.length - 1]));
+        }
+        return tokens;
+    }
+
+    private static Map<String, CredentialRole> asTokens(List<String> secrets) {
+        Map<String, CredentialRole> tokens = new HashMap<>();
+        secrets.forEach(secret -> tokens.put(CredentialFiles.tokenDigest(secret), CredentialRole.ANY));
+        return tokens;
+    }
+
+    private static List<ByteBuffer> fingerprint(Path folder) throws IOException {
+        List<ByteBuffer> files = new ArrayList<>();
+        for (String name : WATCHED) {
+            Path file = folder.resolve(name);
+            files.add(ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]));
+        }
+        return files;
     }
 }

@@ -106,10 +106,10 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
         return bytes;
     }
 
-    final byte[] proof() {
+    final byte[] proof(String secret) {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(network.credentials().secret().getBytes(UTF_8), "HmacSHA256"));
+            mac.init(new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256"));
             return mac.doFinal(transcript.toByteArray());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
@@ -168,7 +168,12 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
             Consumer<Channel> setup = services.get(new String(hello, 0, SERVICE_BYTES, US_ASCII).strip());
             long theirs = ByteBuffer.wrap(hello).getLong(SERVICE_BYTES + NONCE_BYTES);
             long ours = ownFleet();
-            if (!MessageDigest.isEqual(take(in, PROOF_BYTES), proof())) {
+            byte[] proof = take(in, PROOF_BYTES);
+            String secret = network.credentials().acceptedSecrets().stream()
+                    .filter(accepted -> MessageDigest.isEqual(proof, proof(accepted)))
+                    .findFirst()
+                    .orElse(null);
+            if (secret == null) {
                 refuse(context, Unpooled.buffer().writeByte(WRONG_SECRET).writeZero(REPLY_BYTES - 1 + PROOF_BYTES));
             } else if (theirs != ours) {
                 if (theirs != NO_FLEET && ours != NO_FLEET && STRAYS.allows()) {
@@ -178,22 +183,22 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                             new FleetId(theirs),
                             new FleetId(ours));
                 }
-                refuse(context, reply(ANOTHER_FLEET, ours));
+                refuse(context, reply(ANOTHER_FLEET, ours, secret));
             } else if (setup == null) {
-                refuse(context, reply(UNKNOWN_SERVICE, ours));
+                refuse(context, reply(UNKNOWN_SERVICE, ours, secret));
             } else {
-                context.writeAndFlush(reply(ACCEPTED, ours));
+                context.writeAndFlush(reply(ACCEPTED, ours, secret));
                 succeed(context, ours, setup);
             }
         }
 
-        private ByteBuf reply(byte verdict, long fleet) {
+        private ByteBuf reply(byte verdict, long fleet, String secret) {
             byte[] reply = noted(ByteBuffer.allocate(REPLY_BYTES)
                     .put(verdict)
                     .put((byte) (network.fleet().isCoordinator() ? 1 : 0))
                     .putLong(fleet)
                     .array());
-            return Unpooled.wrappedBuffer(reply, proof());
+            return Unpooled.wrappedBuffer(reply, proof(secret));
         }
 
         private void refuse(ChannelHandlerContext context, ByteBuf reply) {
@@ -205,6 +210,7 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
     private static final class Dialling extends Handshake {
         private final String name;
         private final Consumer<Channel> setup;
+        private final String secret;
         private boolean greeted;
         private long ours;
 
@@ -213,6 +219,7 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
             if (name.length() > SERVICE_BYTES) {
                 throw new IllegalArgumentException("the service name " + name + " is too long");
             }
+            this.secret = network.credentials().secret();
             this.name = name;
             this.setup = setup;
         }
@@ -223,7 +230,7 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                 greet(context, in);
             } else if (greeted && in.readableBytes() >= REPLY_BYTES + PROOF_BYTES) {
                 ByteBuffer reply = ByteBuffer.wrap(noted(take(in, REPLY_BYTES)));
-                if (MessageDigest.isEqual(take(in, PROOF_BYTES), proof())) {
+                if (MessageDigest.isEqual(take(in, PROOF_BYTES), proof(secret))) {
                     conclude(context, reply.get(), reply.get() != 0, reply.getLong());
                 } else {
                     fail(context, "it has another secret");
@@ -247,7 +254,7 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                     .put(nonce)
                     .putLong(ours)
                     .array());
-            context.writeAndFlush(Unpooled.wrappedBuffer(hello, proof()));
+            context.writeAndFlush(Unpooled.wrappedBuffer(hello, proof(secret)));
         }
 
         private void conclude(ChannelHandlerContext context, byte verdict, boolean isCoordinator, long theirs) {

@@ -1,7 +1,13 @@
 package tipfleet.runtime.net;
 
 import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.channels.DatagramChannel;
+import java.util.Collection;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tipfleet.protocol.chain.Endpoint;
@@ -30,6 +36,20 @@ public final class Hosts {
             }
         }
         throw new IllegalArgumentException("expected http://HOST:PORT or https://HOST:PORT");
+    }
+
+    /** The address of this machine from which it would reach that one. It asks the routing table, and sends nothing. */
+    public static String ownAddressToward(Collection<Endpoint> others) {
+        IOException failure = new IOException("no other node is known");
+        for (Endpoint other : others) {
+            try (DatagramChannel probe = DatagramChannel.open()) {
+                probe.connect(new InetSocketAddress(InetAddress.getByName(other.host()), other.port()));
+                return NetUtil.toAddressString(((InetSocketAddress) probe.getLocalAddress()).getAddress());
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        throw new UncheckedIOException("cannot tell which address reaches the coordinators: " + failure, failure);
     }
 
     static boolean isSecure(URI url) {

@@ -7,33 +7,34 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.ClientAuth;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.os.DataDirectory;
-import tipfleet.runtime.os.LowPriority;
+import tipfleet.runtime.os.LogLimiter;
+import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.SetupException;
 
 /** A node's place on the network. Everything that it listens to or dials is authenticated here. It holds no sockets. */
 public final class Network {
-    // When a thousand replicas connect at once, their signatures must not delay the links that are already open.
-    private static final Executor TLS_HANDSHAKES = Executors.newSingleThreadExecutor(LowPriority.threads("tls", 3));
+    private static final Logger LOG = LoggerFactory.getLogger(Network.class);
+    private static final LogLimiter FORBIDDEN = new LogLimiter(Duration.ofSeconds(30));
 
     private final Credentials credentials;
     private final FleetIdentity fleet = new FleetIdentity();
@@ -52,9 +53,9 @@ public final class Network {
         } catch (UnknownHostException e) {
             throw new UncheckedIOException("the host " + host + " does not resolve", e);
         }
-        if (!address.isLoopbackAddress() && credentials.tls() == null) {
+        if (!address.isLoopbackAddress() && !credentials.hasCertificates()) {
             throw new SetupException("listening on " + host + ", beyond loopback, needs certificates: make them with"
-                    + " `tipfleet init --hosts`, and give this host's folder as --credentials");
+                    + " `tipfleet init`, and give this host's folder as --credentials");
         }
     }
 
@@ -92,6 +93,18 @@ public final class Network {
         return new Endpoint(advertisedHost, port);
     }
 
+    /** Registers what every node says of itself: its version, and when its certificate ends. */
+    public void describeIn(PrometheusRegistry metrics) {
+        Metrics.version(metrics);
+        if (credentials.hasCertificates()) {
+            Metrics.gauge(
+                    metrics,
+                    "tipfleet_certificate_expiry_timestamp_seconds",
+                    "When this node's certificate, or its authority's, stops being valid.",
+                    () -> credentials.expiry().orElseThrow().getEpochSecond());
+        }
+    }
+
     /** A client of other nodes' HTTP APIs. */
     public ApiClient apiClient() {
         return new ApiClient(credentials, fleet::id, sourceAddress());
@@ -102,17 +115,18 @@ public final class Network {
         Map<String, Consumer<Channel>> services = new HashMap<>();
         offers.forEach(offer -> services.put(offer.service().name(), accepting(offer)));
         return bind(loops, port, channel -> {
-            addTls(channel, null);
+            credentials.channels().accept(channel, ClientAuth.REQUIRE);
             channel.pipeline().addLast(Handshake.listening(this, services));
         });
     }
 
     /** Keeps a link to a service until the result is closed. */
     public <U, D> Dialer dial(EventLoopGroup loops, Endpoint to, Service<U, D> service, LinkHandler<D, U> handler) {
+        requireRole(service.diallers());
         Consumer<Channel> setup = channel ->
                 FramedLink.install(channel, service.down(), service.up(), service.maxMessageBytes(), handler);
         return keepConnected(loops, to, channel -> {
-            addTls(channel, to);
+            credentials.channels().connect(channel, to, peer -> peer.role().isAmong(Set.of(service.listener())));
             channel.pipeline().addLast(Handshake.dialling(this, service.name(), setup));
         });
     }
@@ -148,10 +162,27 @@ public final class Network {
                 channel -> channel.pipeline().addLast(upgrade.get(), Handshake.dialling(this, service, setup)));
     }
 
-    private static <U, D> Consumer<Channel> accepting(Service.Offer<U, D> offer) {
+    private <U, D> Consumer<Channel> accepting(Service.Offer<U, D> offer) {
         Service<U, D> service = offer.service();
-        return channel ->
+        requireRole(Set.of(service.listener()));
+        return channel -> {
+            Principal peer = TlsChannels.peer(channel);
+            if (peer == null ? !credentials.hasCertificates() : peer.role().isAmong(service.diallers())) {
                 FramedLink.install(channel, service.up(), service.down(), service.maxMessageBytes(), offer.handler());
+                return;
+            }
+            if (FORBIDDEN.allows()) {
+                LOG.warn("{} at {} has no role that may use {}", peer, channel.remoteAddress(), service.name());
+            }
+            channel.close();
+        };
+    }
+
+    private void requireRole(Set<CredentialRole> roles) {
+        if (!credentials.role().isAmong(roles)) {
+            throw new SetupException("--credentials are for the role %s, and this command needs those of %s"
+                    .formatted(credentials.role(), roles.stream().sorted().toList()));
+        }
     }
 
     private Listener bind(EventLoopGroup loops, int port, Consumer<Channel> accepted) {
@@ -176,24 +207,5 @@ public final class Network {
     /** A node with a loopback address of its own dials from it, so that a firewall can tell local nodes apart. */
     private @Nullable InetAddress sourceAddress() {
         return address.isLoopbackAddress() && !address.equals(InetAddress.getLoopbackAddress()) ? address : null;
-    }
-
-    /** @param server whom this end dialled, or null at the listening end */
-    private void addTls(Channel channel, @Nullable Endpoint server) {
-        SSLContext tls = credentials.tls();
-        if (tls == null) {
-            return;
-        }
-        SSLEngine engine = server == null ? tls.createSSLEngine() : tls.createSSLEngine(server.host(), server.port());
-        engine.setUseClientMode(server != null);
-        SSLParameters parameters = engine.getSSLParameters();
-        parameters.setProtocols(new String[] {"TLSv1.3"});
-        if (server == null) {
-            parameters.setNeedClientAuth(true);
-        } else {
-            parameters.setEndpointIdentificationAlgorithm("HTTPS");
-        }
-        engine.setSSLParameters(parameters);
-        channel.pipeline().addLast(new SslHandler(engine, TLS_HANDSHAKES));
     }
 }

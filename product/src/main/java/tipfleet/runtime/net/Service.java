@@ -1,14 +1,36 @@
 package tipfleet.runtime.net;
 
+import java.util.Set;
+
 /**
  * One kind of link: what the dialling end sends ({@code U}, up) and what the listening end sends ({@code D}, down).
  *
  * @param name ends in the wire format's version, such as {@code raft/1}; 16 ASCII characters at most
  * @param maxMessageBytes also bounds what a link may have queued
+ * @param listener the role that the listening end's certificate must have
+ * @param diallers the roles that the dialling end's may have
  */
-public record Service<U, D>(String name, Codec<U> up, Codec<D> down, int maxMessageBytes) {
+public record Service<U, D>(
+        String name,
+        Codec<U> up,
+        Codec<D> down,
+        int maxMessageBytes,
+        CredentialRole listener,
+        Set<CredentialRole> diallers) {
+
+    /** A service among coordinators, until {@link #dialledBy} or {@link #offeredBy} says otherwise. */
     public static <U, D> Service<U, D> of(String name, Class<U> up, Class<D> down, int maxMessageBytes) {
-        return new Service<>(name, new Codec<>(up), new Codec<>(down), maxMessageBytes);
+        CredentialRole coordinator = CredentialRole.COORDINATOR;
+        return new Service<>(
+                name, new Codec<>(up), new Codec<>(down), maxMessageBytes, coordinator, Set.of(coordinator));
+    }
+
+    public Service<U, D> dialledBy(CredentialRole... roles) {
+        return new Service<>(name, up, down, maxMessageBytes, listener, Set.of(roles));
+    }
+
+    public Service<U, D> offeredBy(CredentialRole role) {
+        return new Service<>(name, up, down, maxMessageBytes, role, diallers);
     }
 
     /** This service as a listener offers it. */

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -29,6 +30,16 @@ public final class Transport {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
     private Transport() {}
+
+    /** Holds the loop, so that a process without APIs never starts it. */
+    private static final class Api {
+        static final EventLoop LOOP = eventLoops("api", 1).next();
+    }
+
+    /** The one loop of all of a process's {@link ApiServer}s and {@link ApiClient}s. It only moves bytes. */
+    static EventLoop apiLoop() {
+        return Api.LOOP;
+    }
 
     public static EventLoopGroup eventLoops(String name, int threads) {
         return eventLoops(name, threads, DefaultEventExecutorChooserFactory.INSTANCE);
@@ -87,7 +98,7 @@ public final class Transport {
                 .handler(initializer(created));
     }
 
-    static UncheckedIOException cannotListen(InetSocketAddress address, Throwable cause) {
+    private static UncheckedIOException cannotListen(InetSocketAddress address, Throwable cause) {
         return new UncheckedIOException(
                 "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + cause.getMessage(),
                 new IOException(cause));

@@ -19,11 +19,11 @@ public final class Lifecycle {
 
     private Lifecycle() {}
 
-    /**
-     * Makes the JVM follow a name that moves to a new address. It would keep the old one for 30 s, and a failure for 10.
-     * Call this before the first look-up.
-     */
-    public static void keepAddressesBriefly() {
+    /** Changes how the JVM treats host names, for which it has only process-wide settings. Call this first of all. */
+    public static void configureNames() {
+        // A TLS server would refuse every client that names it with an underscore. Ours have no use for that name.
+        System.setProperty("jdk.tls.server.disableExtensions", "server_name");
+        // A name that moves would keep its old address for 30 s, and a failed look-up would be kept for 10.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
     }

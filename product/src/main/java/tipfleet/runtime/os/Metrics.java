@@ -2,11 +2,13 @@ package tipfleet.runtime.os;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.function.DoubleSupplier;
 
 /** Short forms of what every node does with its Prometheus registry. Metric names start with {@code tipfleet_}. */
@@ -31,6 +33,17 @@ public final class Metrics {
                 .help(help)
                 .callback(counter -> counter.call(value.getAsDouble()))
                 .register(registry);
+    }
+
+    /** Registers the release that this node runs. */
+    public static void version(PrometheusRegistry registry) {
+        Info.builder()
+                .name("tipfleet_build_info")
+                .help("The release that this node runs.")
+                .labelNames("version")
+                .register(registry)
+                .setLabelValues(
+                        Objects.requireNonNullElse(Metrics.class.getPackage().getImplementationVersion(), "unknown"));
     }
 
     /** Registers the room left for the node's data. */

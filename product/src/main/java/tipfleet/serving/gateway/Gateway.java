@@ -50,6 +50,7 @@ public final class Gateway implements AutoCloseable {
         this.settings = settings;
         replicas = new ReplicaPool(network, loops);
         var registry = new PrometheusRegistry();
+        network.describeIn(registry);
         List<Forwarder> forwarders = new CopyOnWriteArrayList<>();
         var metrics = new GatewayMetrics(registry, replicas, forwarders);
         server = new QueryServer(

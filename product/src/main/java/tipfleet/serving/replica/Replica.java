@@ -60,6 +60,7 @@ public final class Replica implements AutoCloseable {
         this.settings = settings;
         this.parts = parts;
         PrometheusRegistry metrics = new PrometheusRegistry();
+        network.describeIn(metrics);
         DataDirectory data = parts.add(network.openData(settings.data(), "replica"));
         Metrics.diskFree(metrics, data);
         CompletableFuture<Importer> importing = new CompletableFuture<>();

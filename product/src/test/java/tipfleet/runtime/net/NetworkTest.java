@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoopGroup;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.authority.ClusterFolder;
+import tipfleet.runtime.authority.Holder;
 import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Resources;
@@ -40,7 +40,6 @@ class NetworkTest {
 
     private static final Service<Note, Note> ECHO = Service.of("echo/1", Note.class, Note.class, 1 << 16);
     private static final Note NOTE = new Full(new Hash(1, 2, 3, -4), new Endpoint("::1", 5), List.of(new Empty()));
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final EventLoopGroup loops = Transport.eventLoops("test", 1);
     private final Resources open = new Resources();
@@ -73,7 +72,9 @@ class NetworkTest {
         Endpoint server = listen(certified, 0).endpoint();
         dial(plain, server);
         dial(certified("theirs"), server);
-        dial(new Credentials(plain.cluster(), "a secret of another cluster", certified.tls()), server);
+        Path otherSecret = certifiedFolder("ours", new Holder("other", CredentialRole.ANY, "127.0.0.1"));
+        Credentials.generate().save(otherSecret);
+        dial(Credentials.load(otherSecret), server);
         assertThat(echoed.poll(2, TimeUnit.SECONDS)).isNull();
 
         dial(certified, server);
@@ -155,35 +156,47 @@ class NetworkTest {
     }
 
     @Test
-    void anInternalApiNeedsTheTokenAndACertificate() throws Exception {
-        Credentials certified = certified("ours");
-        Endpoint server = open.add(ApiServer.bindInternal(Network.loopback(certified), 0))
-                .route("GET", "/v1/hashes/*", call -> call.respondJson(200, call.segment(2, Hash::parse)))
-                .start()
-                .endpoint();
-        Hash hash = new Hash(9, 9, 9, 9);
+    void aLinkIsOnlyForTheRolesOfItsService() throws Exception {
+        Service<Note, Note> claimed = ECHO.dialledBy(CredentialRole.values()).offeredBy(CredentialRole.REPLICA);
+        Credentials replica = issued("ours", CredentialRole.REPLICA, null);
+        Credentials coordinator = issued("ours", CredentialRole.COORDINATOR, "127.0.0.1");
+        Endpoint server = listen(coordinator, 0).endpoint();
+        Endpoint impostor = listen(Network.loopback(replica), claimed, 0).endpoint();
 
-        assertThat(get(certified, server, "/v1/hashes/" + hash)).isEqualTo(hash);
-        assertThatThrownBy(() -> get(certified, server, "/v1/hashes/0x12"))
-                .isInstanceOfSatisfying(
-                        ApiException.class, e -> assertThat(e.status()).isEqualTo(400));
-        assertThatThrownBy(() -> get(new Credentials("c", "wrong", certified.tls()), server, "/v1/hashes/" + hash))
-                .isInstanceOfSatisfying(
-                        ApiException.class, e -> assertThat(e.status()).isEqualTo(401));
-        assertThatThrownBy(() -> get(certified("theirs"), server, "/v1/hashes/" + hash))
-                .isInstanceOf(IOException.class);
+        dial(Network.loopback(replica), claimed.offeredBy(CredentialRole.COORDINATOR), server);
+        dial(coordinator, impostor);
+        assertThat(echoed.poll(2, TimeUnit.SECONDS)).isNull();
+        assertThatThrownBy(() -> dial(replica, server))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("for the role replica");
+
+        dial(coordinator, server);
+        assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
     }
 
-    private Hash get(Credentials credentials, Endpoint server, String path) throws Exception {
-        ApiClient client = open.add(new ApiClient(credentials));
-        return client.get(client.uri(server, path), Hash.class, PATIENCE);
+    @Test
+    void aCertificateForAnotherHostGetsNoLink() throws Exception {
+        Credentials elsewhere = issued("ours", CredentialRole.COORDINATOR, "127.0.0.2");
+
+        dial(elsewhere, listen(elsewhere, 0).endpoint());
+
+        assertThat(echoed.poll(2, TimeUnit.SECONDS)).isNull();
+    }
+
+    private Credentials issued(String cluster, CredentialRole role, String host) throws Exception {
+        return Credentials.load(certifiedFolder(cluster, new Holder(role.toString(), role, host)));
+    }
+
+    private Path certifiedFolder(String name, Holder holder) throws Exception {
+        plain.save(folder.resolve(name));
+        ClusterFolder cluster = ClusterFolder.open(folder.resolve(name));
+        cluster.issue(holder);
+        cluster.save();
+        return cluster.folder(holder);
     }
 
     private Credentials certified(String authority) throws Exception {
-        Path directory = folder.resolve(authority);
-        plain.save(directory);
-        Certificates.authority(directory, authority).issue("127.0.0.1", directory);
-        return Credentials.load(directory);
+        return issued(authority, CredentialRole.ANY, "127.0.0.1");
     }
 
     private Network inFleet(long id) {
@@ -197,13 +210,17 @@ class NetworkTest {
     }
 
     private Listener listen(Network network, int port) {
+        return listen(network, ECHO, port);
+    }
+
+    private Listener listen(Network network, Service<Note, Note> service, int port) {
         LinkHandler<Note, Note> echo = new Quiet() {
             @Override
             public void received(Link<Note> link, Note note) {
                 link.send(note);
             }
         };
-        return open.add(network.listen(loops, port, List.of(ECHO.handledBy(echo))));
+        return open.add(network.listen(loops, port, List.of(service.handledBy(echo))));
     }
 
     private void dial(Credentials credentials, Endpoint server) {
@@ -211,7 +228,11 @@ class NetworkTest {
     }
 
     private void dial(Network network, Endpoint server) {
-        open.add(network.dial(loops, server, ECHO, new Quiet() {
+        dial(network, ECHO, server);
+    }
+
+    private void dial(Network network, Service<Note, Note> service, Endpoint server) {
+        open.add(network.dial(loops, server, service, new Quiet() {
             @Override
             public void opened(Link<Note> link) {
                 link.send(NOTE);

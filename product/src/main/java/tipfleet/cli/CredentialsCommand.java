@@ -1,0 +1,90 @@
+package tipfleet.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tipfleet.runtime.authority.ClusterFolder;
+import tipfleet.runtime.authority.Holder;
+import tipfleet.runtime.net.CredentialRole;
+import tipfleet.runtime.os.SetupException;
+
+@Command(
+        name = "credentials",
+        description = "Add, revoke or rotate credentials. Running nodes take a changed folder within a second.")
+final class CredentialsCommand {
+    static final class Cluster {
+        @Option(names = "--dir", required = true, description = "The folder that `tipfleet init` was given.")
+        private Path dir;
+
+        ClusterFolder open() throws IOException, GeneralSecurityException {
+            return ClusterFolder.open(dir);
+        }
+    }
+
+    @Command(description = "Make another folder for a role, which can be revoked by itself.")
+    void add(
+            @Mixin Cluster options,
+            @Parameters(paramLabel = "ROLE", description = "replica, gateway, publisher, operator or monitor.")
+                    CredentialRole role,
+            @Parameters(paramLabel = "NAME", description = "The new folder's name.") String name)
+            throws IOException, GeneralSecurityException {
+        ClusterFolder cluster = options.open();
+        Holder holder = new Holder(name, role, null);
+        List<Holder> before = cluster.holders();
+        if (before.stream().anyMatch(other -> other.name().equals(name))) {
+            throw new SetupException("there are credentials named " + name + " already");
+        }
+        cluster.issue(holder);
+        cluster.save();
+        for (Holder sibling : before) {
+            for (String file : List.of(role + ".conf", Deployment.ARCHIVE_KEYS)) {
+                Path source = cluster.folder(sibling).resolve(file);
+                if (sibling.role() == role
+                        && Files.exists(source)
+                        && Files.notExists(cluster.folder(holder).resolve(file))) {
+                    Files.copy(source, cluster.folder(holder).resolve(file));
+                }
+            }
+        }
+        System.out.println("Made " + cluster.folder(holder) + "."
+                + (role.isNode() ? "" : " Its token works once the coordinators and feeds have their folders again."));
+    }
+
+    @Command(description = "Shut out whoever has a folder, and delete it here.")
+    void revoke(
+            @Mixin Cluster options, @Parameters(paramLabel = "NAME", description = "The folder's name.") String name)
+            throws IOException, GeneralSecurityException {
+        ClusterFolder cluster = options.open();
+        cluster.revoke(name);
+        cluster.save();
+        System.out.println(
+                "Revoked " + name + ". Now copy every folder in " + cluster.hosts() + " to its hosts again.");
+    }
+
+    @Command(
+            description =
+                    "Take the next of the three steps that replace the authority, every certificate, the secret and every token.")
+    void rotate(@Mixin Cluster options) throws IOException, GeneralSecurityException {
+        ClusterFolder cluster = options.open();
+        int step = cluster.rotate();
+        cluster.save();
+        String meaning = switch (step) {
+            case 1 -> "the new credentials are accepted, and not yet used";
+            case 2 -> "the new credentials are used, so give other programs their new tokens";
+            default -> "the old credentials are refused";
+        };
+        System.out.printf(
+                "Step %d of %d: %s. Now copy every folder in %s to its hosts%s.%n",
+                step,
+                ClusterFolder.ROTATION_STEPS,
+                meaning,
+                cluster.hosts(),
+                step < ClusterFolder.ROTATION_STEPS ? ", and only then run this again" : "");
+    }
+}
