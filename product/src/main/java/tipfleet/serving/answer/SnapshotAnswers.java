@@ -1,5 +1,7 @@
 package tipfleet.serving.answer;
 
+import tipfleet.protocol.chain.Tip;
+
 import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +31,7 @@ final class SnapshotAnswers {
     private final EventLoop loop;
     private final Bodies bodies = new Bodies();
     private final Queries queries = new Queries(bodies);
-    private final AnswerCache cache = new AnswerCache();
+    private final AnswerCache<Tip> cache = new AnswerCache<>();
     private final LoopMeter meter = new LoopMeter();
     private final Set<OffloadedCall> offloaded = new LinkedHashSet<>();
     private boolean sweepScheduled;

@@ -11,8 +11,10 @@ import tipfleet.protocol.chain.Tip;
  * The answers that one event loop has given more than once at the present tip. It is consulted after admission and
  * emptied with each tip, so it has no say in which block answers. Bodies are kept off the heap, where the collector
  * would copy them in its pauses.
+ *
+ * @param <T> names a tip
  */
-public final class AnswerCache {
+public final class AnswerCache<T> {
     private static final int MAX_BYTES = 32 << 20;
     private static final int MAX_BODY_BYTES = 128 << 10;
     private static final int MAX_ENTRIES = 8192;
@@ -29,13 +31,13 @@ public final class AnswerCache {
     /** Hash codes of recent misses. Most keys never come again, and are not worth a copy. */
     private final int[] missed = new int[REMEMBERED_MISSES];
 
-    private @Nullable Tip tip;
+    private @Nullable T tip;
     private long tips;
     private int recentPeakBytes;
 
     /** The body is valid until the next call of either method. */
     @Nullable
-    public Answer get(Tip at, Route.Query query) {
+    public Answer get(T at, Route.Query query) {
         if (!at.equals(tip)) {
             tip = at;
             clear();
@@ -48,7 +50,7 @@ public final class AnswerCache {
     }
 
     /** Offers the answer to a query that {@link #get} has missed. */
-    public void offer(Tip at, Route.Query query, Answer answer) {
+    public void offer(T at, Route.Query query, Answer answer) {
         int hash = query.hashCode();
         int slot = Math.floorMod(hash, missed.length);
         int length = answer.body().remaining();

@@ -1,5 +1,13 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.AnswerCache;
+import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.Route;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.serving.answer.TipName;
+
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,6 +29,7 @@ public final class Forwarder implements Backend {
     final Hedging hedging = new Hedging();
     final GatewayMetrics metrics;
     private final ProofQueue proofs;
+    private final AnswerCache<TipId> cache = new AnswerCache<>();
 
     /** Attempts that are not late yet, oldest first. They share one timer, as all have the same time. */
     private final Deque<HedgedCall.Attempt> young = new ArrayDeque<>();
@@ -47,10 +56,19 @@ public final class Forwarder implements Backend {
 
     @Override
     public void answer(Call call, Recipient recipient) {
-        hedging.earn();
-        HedgedCall hedged = new HedgedCall(call, recipient, this);
-        proofs.await(hedged);
-        hedged.begin(proofs.lastTip());
+        TipId likelyTip = proofs.lastTip();
+        if (likelyTip != null && replicas.serving() > 0 && cached(likelyTip, call) != null) {
+            proofs.await(new CachedCall(call, recipient));
+        } else {
+            HedgedCall hedged = forward(call, recipient);
+            proofs.await(hedged);
+            hedged.begin(likelyTip);
+        }
+    }
+
+    @Override
+    public void release() {
+        cache.release();
     }
 
     /** For whatever else must know the tip, such as a call that is pinned to it and sent to another server. */
@@ -70,6 +88,22 @@ public final class Forwarder implements Backend {
 
     void watch(HedgedCall call) {
         troubled.add(call);
+    }
+
+    /** An answer depends only on its block (P1), so it may be kept whether or not that block is still the tip. */
+    void remember(TipId tip, Call call, Answer answer) {
+        if (call.route() instanceof Route.Query query && answer.body().remaining() <= Recipient.PIECE_BYTES) {
+            cache.offer(tip, query, answer);
+        }
+    }
+
+    private @Nullable Answer cached(TipId tip, Call call) {
+        return call.route() instanceof Route.Query query ? cache.get(tip, query) : null;
+    }
+
+    private HedgedCall forward(Call call, Recipient recipient) {
+        hedging.earn();
+        return new HedgedCall(call, recipient, this);
     }
 
     private void findLateAttempts() {
@@ -95,6 +129,33 @@ public final class Forwarder implements Backend {
         if (!troubled.isEmpty()) {
             List.copyOf(troubled).forEach(call -> call.sweep(nowNanos));
             troubled.removeIf(HedgedCall::hasEnded);
+        }
+    }
+
+    /** A call whose answer is at hand for the likely tip. It waits for its poll like any other, and asks no replica. */
+    private final class CachedCall implements ProofQueue.Waiter {
+        private final Call call;
+        private final Recipient recipient;
+
+        CachedCall(Call call, Recipient recipient) {
+            this.call = call;
+            this.recipient = recipient;
+        }
+
+        @Override
+        public void proved(TipId tip) {
+            Answer answer = cached(tip, call);
+            if (answer == null) {
+                forward(call, recipient).proved(tip);
+            } else {
+                metrics.cacheHits.inc();
+                recipient.answered(TipName.of(tip), answer);
+            }
+        }
+
+        @Override
+        public void unproved(Refused why) {
+            recipient.refused(why);
         }
     }
 }

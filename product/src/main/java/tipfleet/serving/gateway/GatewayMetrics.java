@@ -9,11 +9,13 @@ import tipfleet.runtime.os.Metrics;
 final class GatewayMetrics {
     final Counter hedges;
     final Counter retries;
+    final Counter cacheHits;
     private final PrometheusRegistry registry;
 
     GatewayMetrics(PrometheusRegistry registry, ReplicaPool replicas, Collection<Forwarder> forwarders) {
         this.registry = registry;
         hedges = counter("hedges_total", "Attempts sent because an earlier one was late.");
+        cacheHits = counter("cache_hits_total", "Requests answered without asking a replica.");
         retries =
                 counter("retries_total", "Attempts sent because the earlier ones were refused, broke or fell silent.");
         Metrics.gauge(registry, "tipfleet_gateway_replicas", "Replicas listed.", replicas::listed);

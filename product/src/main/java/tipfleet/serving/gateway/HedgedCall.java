@@ -295,6 +295,7 @@ final class HedgedCall implements ProofQueue.Waiter {
                 over = true;
                 forwarder.hedging.answered(System.nanoTime() - sentNanos);
                 attempts.forEach(Attempt::cancel);
+                forwarder.remember(Objects.requireNonNull(tip), call, given);
                 answer = given;
                 namesTip = named;
                 if (proved) {

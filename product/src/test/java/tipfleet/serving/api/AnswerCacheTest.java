@@ -12,7 +12,7 @@ import tipfleet.protocol.ledger.Hash;
 class AnswerCacheTest {
     private static final int BODY_BYTES = 10_000;
 
-    private final AnswerCache cache = new AnswerCache();
+    private final AnswerCache<Tip> cache = new AnswerCache<>();
     private long epoch;
 
     @AfterEach

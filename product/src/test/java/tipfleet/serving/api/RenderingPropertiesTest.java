@@ -44,7 +44,7 @@ class RenderingPropertiesTest {
     @Property(seed = SEED, tries = 5)
     void cacheGivesOnlyWhatWasOfferedForThatQueryAtThatTipThoughItOverflows(@ForAll long seed) {
         Random random = new Random(seed);
-        AnswerCache cache = new AnswerCache();
+        AnswerCache<Tip> cache = new AnswerCache<>();
         int hits = 0;
         for (int step = 0; step < 6000; step++) {
             Tip tip = new Tip(step / 3000, new BlockInfo(Sample.A9.header(), 0, Sample.A9.hash()), 0);

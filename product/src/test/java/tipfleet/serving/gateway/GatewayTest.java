@@ -117,6 +117,41 @@ class GatewayTest {
     }
 
     @Test
+    void repeatedQueryComesFromTheCacheButOnlyUnderItsOwnProof() throws IOException {
+        onlyFirst();
+        for (int i = 0; i < 10; i++) {
+            assertThat(front.send(get("/v1/tip")).body()).isEqualTo("first 1 /v1/tip");
+        }
+        assertThat(first.calls).hasValue(2);
+
+        front.holdingPolls = true;
+        front.tip = () -> tip(2);
+        try (Wire client = new Wire(front.port()).send(get("/v1/tip") + get("/v1/blocks/5"))) {
+            eventually().until(() -> first.calls.get() == 3);
+            front.holdingPolls = false;
+            assertThat(client.read().body()).isEqualTo("first 2 /v1/tip");
+            client.read();
+
+            client.get("/v1/tip");
+            front.tip = () -> null;
+            assertThat(client.get("/v1/tip").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void oneEpochOfAnotherGenerationDoesNotShareTheCache() throws IOException {
+        onlyFirst();
+        for (int i = 0; i < 3; i++) {
+            front.send(get("/v1/tip"));
+        }
+        front.gateway.setReplicas(List.of(second.endpoint()));
+
+        front.tip = () -> new TipId(2, 1, 1, new Hash(0, 0, 0, 99));
+
+        assertThat(front.send(get("/v1/tip")).body()).isEqualTo("second 1 /v1/tip");
+    }
+
+    @Test
     void withNoProofNothingIsPassedOnThoughReplicasAnswer() throws IOException {
         front.holdingPolls = true;
         front.tip = () -> null;
