@@ -26,6 +26,7 @@ public final class Forwarder implements Backend {
 
     final EventLoop loop;
     final ReplicaPool replicas;
+    final ReplicaChooser chooser;
     final Hedging hedging = new Hedging();
     final GatewayMetrics metrics;
     private final ProofQueue proofs;
@@ -45,6 +46,7 @@ public final class Forwarder implements Backend {
         this.loop = loop;
         this.replicas = replicas;
         this.metrics = metrics;
+        chooser = new ReplicaChooser(replicas);
         proofs = new ProofQueue(polls, loop);
         loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::sweep), 0, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -138,7 +138,7 @@ final class HedgedCall implements ProofQueue.Waiter {
         }
         ReplicaLink link = freshLink(nowNanos);
         if (link == null) {
-            link = forwarder.replicas.choose(
+            link = forwarder.chooser.choose(
                     nowNanos, ReplicaLink.DEAD_SILENCE_NANOS, other -> mayRepeat ? !isAt(other) : !hasAsked(other));
         }
         if (link == null) {
@@ -170,7 +170,7 @@ final class HedgedCall implements ProofQueue.Waiter {
 
     /** A replica that has not had this call, and that is not keeping others waiting. */
     private @Nullable ReplicaLink freshLink(long nowNanos) {
-        return forwarder.replicas.choose(nowNanos, forwarder.hedging.delayNanos(), link -> !hasAsked(link));
+        return forwarder.chooser.choose(nowNanos, forwarder.hedging.delayNanos(), link -> !hasAsked(link));
     }
 
     private void ask(ReplicaLink link, long nowNanos) {

@@ -1,5 +1,8 @@
 package tipfleet.serving.gateway;
 
+import io.netty.channel.EventLoop;
+import tipfleet.serving.link.LinkPacer;
+
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,16 +25,17 @@ final class ReplicaPool implements AutoCloseable {
     private static final long ARRIVING_BYTES = 192 << 20;
 
     private final Network network;
-    private final EventLoopGroup loops;
+    private final List<LinkPacer> pacers = new ArrayList<>();
     private final ByteBudget largeAnswers = new ByteBudget(ARRIVING_BYTES);
     private final List<ReplicaLink> retiring = new ArrayList<>();
+    private int dialled;
     private volatile List<ReplicaLink> links = List.of();
     private volatile int serving;
     private volatile long servingNanos = System.nanoTime();
 
     ReplicaPool(Network network, EventLoopGroup loops) {
         this.network = network;
-        this.loops = loops;
+        loops.forEach(loop -> pacers.add(new LinkPacer((EventLoop) loop)));
     }
 
     /** New replicas are used once they say that they are ready. Those that are left out finish what they have begun. */
@@ -42,7 +46,7 @@ final class ReplicaPool implements AutoCloseable {
                 .distinct()
                 .map(replica -> old.containsKey(replica)
                         ? old.remove(replica)
-                        : new ReplicaLink(network, loops.next(), replica, largeAnswers))
+                        : new ReplicaLink(network, pacers.get(dialled++ % pacers.size()), replica, largeAnswers))
                 .toList();
         retiring.addAll(old.values());
     }
@@ -64,17 +68,15 @@ final class ReplicaPool implements AutoCloseable {
     /**
      * Of two replicas drawn at random, the one with less outstanding. So a replica that has stalled collects few calls
      * even before its silence gives it away.
-     *
-     * @param maxSilenceNanos leaves out the replicas that have been silent for longer
      */
     @Nullable
-    ReplicaLink choose(long nowNanos, long maxSilenceNanos, Predicate<ReplicaLink> suitable) {
+    ReplicaLink choose(Predicate<ReplicaLink> usable) {
         List<ReplicaLink> all = links;
-        ReplicaLink first = draw(all, null, nowNanos, maxSilenceNanos, suitable);
+        ReplicaLink first = draw(all, usable);
         if (first == null || first.outstanding() == 0) {
             return first;
         }
-        ReplicaLink second = draw(all, first, nowNanos, maxSilenceNanos, suitable);
+        ReplicaLink second = draw(all, link -> !link.equals(first) && usable.test(link));
         return second != null && second.outstanding() < first.outstanding() ? second : first;
     }
 
@@ -105,23 +107,18 @@ final class ReplicaPool implements AutoCloseable {
         retiring.forEach(ReplicaLink::close);
     }
 
-    private static @Nullable ReplicaLink draw(
-            List<ReplicaLink> all,
-            @Nullable ReplicaLink except,
-            long nowNanos,
-            long maxSilenceNanos,
-            Predicate<ReplicaLink> suitable) {
+    private static @Nullable ReplicaLink draw(List<ReplicaLink> all, Predicate<ReplicaLink> usable) {
         int start = ThreadLocalRandom.current().nextInt(Math.max(1, all.size()));
         for (int i = 0; i < all.size(); i++) {
             ReplicaLink link = all.get((start + i) % all.size());
-            if (isUsable(link, nowNanos, maxSilenceNanos) && !link.equals(except) && suitable.test(link)) {
+            if (usable.test(link)) {
                 return link;
             }
         }
         return null;
     }
 
-    private static boolean isUsable(ReplicaLink link, long nowNanos, long maxSilenceNanos) {
+    static boolean isUsable(ReplicaLink link, long nowNanos, long maxSilenceNanos) {
         return link.isReady() && link.outstanding() < MAX_OUTSTANDING && link.silenceNanos(nowNanos) < maxSilenceNanos;
     }
 }

@@ -61,6 +61,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private boolean statusDue = true;
     private boolean saidReady;
     private boolean draining;
+    private int ticks = 1;
 
     private GatewayLink(Channel channel, LinkUpgrade replica, Backend backend) {
         this.channel = channel;
@@ -101,6 +102,9 @@ final class GatewayLink extends LinkFrames.Reader {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes();
+        int wanted = replica.packets.received(System.nanoTime());
+        statusDue |= wanted != ticks;
+        ticks = wanted;
         serve();
     }
 
@@ -225,7 +229,7 @@ final class GatewayLink extends LinkFrames.Reader {
             statusDue = false;
             saidReady = ready;
             int start = LinkFrames.begin(out(), LinkFrames.STATUS);
-            LinkFrames.end(out().writeBoolean(ready), start);
+            LinkFrames.end(out().writeBoolean(ready).writeByte(ticks), start);
         }
         if (batch != null) {
             write();

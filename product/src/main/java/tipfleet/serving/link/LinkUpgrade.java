@@ -39,6 +39,7 @@ public final class LinkUpgrade implements Upgrade {
     final Answers answers;
     final QueryMetrics metrics;
     final ByteBudget largeAnswers = new ByteBudget(MAX_QUEUED_BYTES);
+    final PacketRate packets = new PacketRate(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final Network network;
 
     public LinkUpgrade(String replicaId, Network network, Answers answers, QueryMetrics metrics) {

@@ -1,5 +1,8 @@
 package tipfleet.serving.link;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -45,6 +48,7 @@ public final class ReplicaLink implements AutoCloseable {
     private static final long IDLE_PING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long UNREADY_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long CANCEL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int FIRST_BUFFER_BYTES = 512;
     private static final Refused BROKEN = new Refused("link_broken", "the link to the replica broke");
@@ -62,10 +66,9 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     private final Endpoint endpoint;
-    private final EventLoop loop;
+    private final LinkPacer pacer;
     private final ByteBudget largeAnswers;
     private final Dialer dialer;
-    private final Runnable flush = this::flush;
 
     // Guarded by this.
     private IntObjectMap<Caller> callers = new IntObjectHashMap<>();
@@ -75,6 +78,14 @@ public final class ReplicaLink implements AutoCloseable {
     private int lastId;
     private boolean flushDue;
     private boolean pinging;
+    private boolean owesReply;
+    private int ticks = 1;
+    private long flushedNanos;
+
+    /** Calls that the replica may still be working on for nobody, and since when there have been any. */
+    private final Set<Integer> cancelled = new HashSet<>();
+
+    private long cancelledNanos;
 
     private volatile String replicaId = "";
     private volatile boolean ready;
@@ -85,12 +96,12 @@ public final class ReplicaLink implements AutoCloseable {
     private volatile long waitingNanos = NOT_WAITING;
 
     /** @param largeAnswers bounds those that are arriving, over all links */
-    public ReplicaLink(Network network, EventLoop loop, Endpoint endpoint, ByteBudget largeAnswers) {
+    public ReplicaLink(Network network, LinkPacer pacer, Endpoint endpoint, ByteBudget largeAnswers) {
         this.endpoint = endpoint;
-        this.loop = loop;
+        this.pacer = pacer;
         this.largeAnswers = largeAnswers;
         dialer = network.dialUpgraded(
-                loop, endpoint, () -> new LinkUpgrade.Asking(endpoint), LinkFrames.PROTOCOL, this::opened);
+                pacer.loop, endpoint, () -> new LinkUpgrade.Asking(endpoint), LinkFrames.PROTOCOL, this::opened);
     }
 
     public Endpoint endpoint() {
@@ -136,16 +147,15 @@ public final class ReplicaLink implements AutoCloseable {
         LinkFrames.end(out.writeBytes(call.body().array()), start);
         callers.put(lastId, caller);
         outstanding = callers.size();
+        owesReply = true;
         flushSoon();
         return lastId;
     }
 
-    /** It costs no packet of its own on a busy link: the replica is told with the next call, or at the next check. */
+    /** The replica is told with the next call, or in a packet of its own only if it has not answered in a while. */
     public synchronized void cancel(int id) {
-        if (take(id) != null && channel != null) {
-            ByteBuf out = out(channel);
-            int start = LinkFrames.begin(out, LinkFrames.CANCEL);
-            LinkFrames.end(out.writeInt(id), start);
+        if (take(id) != null && cancelled.add(id) && cancelled.size() == 1) {
+            cancelledNanos = System.nanoTime();
         }
     }
 
@@ -167,9 +177,8 @@ public final class ReplicaLink implements AutoCloseable {
         } else if (silence > PROBE_NANOS || nowNanos - heardNanos > (ready ? IDLE_PING_NANOS : UNREADY_PING_NANOS)) {
             ping();
         }
-        if (batch != null && !flushDue) {
-            flushDue = true;
-            Loops.offer(loop, flush);
+        if (!cancelled.isEmpty() && nowNanos - cancelledNanos > CANCEL_NANOS) {
+            flushSoon();
         }
     }
 
@@ -181,6 +190,7 @@ public final class ReplicaLink implements AutoCloseable {
     private synchronized void ping() {
         if (channel != null && !pinging) {
             pinging = true;
+            owesReply = true;
             ByteBuf out = out(channel);
             LinkFrames.end(out, LinkFrames.begin(out, LinkFrames.PING));
             flushSoon();
@@ -194,34 +204,55 @@ public final class ReplicaLink implements AutoCloseable {
         return batch;
     }
 
-    /** Sends the batch once the link's loop has read all its sockets. The replica then owes a reply. */
     private void flushSoon() {
-        if (waitingNanos == NOT_WAITING) {
-            waitingNanos = System.nanoTime();
-        }
         if (!flushDue) {
             flushDue = true;
-            Loops.offer(loop, flush);
+            pacer.add(this);
         }
     }
 
-    private void flush() {
+    /** Runs on the link's loop. Returns false if the replica has asked for a longer pause than has passed. */
+    boolean tryFlush(long nowNanos) {
         ByteBuf whole;
         Channel to;
         synchronized (this) {
+            if (ticks > 1 && nowNanos - flushedNanos < ticks * LinkPacer.TICK_NANOS) {
+                return false;
+            }
             flushDue = false;
-            whole = batch;
             to = channel;
+            if (to == null || (batch == null && cancelled.isEmpty())) {
+                return true;
+            }
+            whole = out(to);
             batch = null;
+            for (int id : cancelled) {
+                int start = LinkFrames.begin(whole, LinkFrames.CANCEL);
+                LinkFrames.end(whole.writeInt(id), start);
+            }
+            cancelled.clear();
+            flushedNanos = nowNanos;
+            if (owesReply && waitingNanos == NOT_WAITING) {
+                waitingNanos = nowNanos;
+            }
+            owesReply = false;
         }
-        if (whole != null) {
-            Objects.requireNonNull(to).writeAndFlush(whole, to.voidPromise());
-        }
+        to.writeAndFlush(whole, to.voidPromise());
+        return true;
     }
 
     private synchronized @Nullable Caller take(int id) {
         Caller caller = callers.remove(id);
         outstanding = callers.size();
+        return caller;
+    }
+
+    /** The replica has finished with the call. */
+    private synchronized @Nullable Caller ended(int id) {
+        Caller caller = take(id);
+        if (caller == null) {
+            cancelled.remove(id);
+        }
         return caller;
     }
 
@@ -243,6 +274,8 @@ public final class ReplicaLink implements AutoCloseable {
             channel = null;
             namedTip = null;
             pinging = false;
+            owesReply = false;
+            cancelled.clear();
             ready = false;
             waitingNanos = NOT_WAITING;
             lost = callers;
@@ -268,11 +301,11 @@ public final class ReplicaLink implements AutoCloseable {
         void received(byte type, ByteBuf fields) {
             switch (type) {
                 case LinkFrames.NAME -> replicaId = LinkFrames.readText(fields);
-                case LinkFrames.STATUS -> status(fields.readBoolean());
+                case LinkFrames.STATUS -> status(fields.readBoolean(), fields.readByte());
                 case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
                 case LinkFrames.PIECE -> piece(fields.readInt(), fields);
                 case LinkFrames.REFUSED -> {
-                    Caller caller = take(fields.readInt());
+                    Caller caller = ended(fields.readInt());
                     if (caller != null) {
                         caller.refused(new Refused(LinkFrames.readText(fields), LinkFrames.readText(fields)));
                     }
@@ -291,9 +324,10 @@ public final class ReplicaLink implements AutoCloseable {
             forgetCancelled();
         }
 
-        private void status(boolean isReady) {
+        private void status(boolean isReady, int wantedTicks) {
             synchronized (ReplicaLink.this) {
                 ready = isReady;
+                ticks = wantedTicks;
                 pinging = false;
             }
         }
@@ -302,7 +336,7 @@ public final class ReplicaLink implements AutoCloseable {
             Status status = Status.of(fields.readUnsignedShort());
             boolean namesTip = fields.readBoolean();
             int length = fields.readInt();
-            Caller caller = length == fields.readableBytes() ? take(id) : find(id);
+            Caller caller = length == fields.readableBytes() ? ended(id) : find(id);
             if (caller == null) {
                 return;
             }
