@@ -18,6 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.roster.Roster;
+import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.control.RosterLinks;
@@ -33,6 +34,7 @@ import tipfleet.serving.gateway.Gateway;
 import tipfleet.serving.gateway.GatewaySettings;
 import tipfleet.serving.gateway.ListWatch;
 import tipfleet.serving.gateway.ReplicaUrls;
+import tipfleet.serving.gateway.Routing;
 import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.rpc.WebSocketUpgrade;
@@ -64,6 +66,14 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Option(names = "--port", defaultValue = "8080", description = "The port to listen on.")
     private int port;
+
+    @Option(
+            names = "--routing",
+            defaultValue = "key",
+            paramLabel = "WAY",
+            description =
+                    "key sends a query for old history to a replica that keeps it; any leaves that to the replicas.")
+    private Routing routing;
 
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
     private @Nullable Integer threads;
@@ -102,12 +112,18 @@ final class GatewayCommand implements Callable<Integer> {
             TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
             var extensions = new Gateway.Extensions((_, forwarder) -> forwarder, List.of(new WebSocketUpgrade()));
             Gateway gateway = open.add(new Gateway(settings, network, TipProofs.of(polls), extensions, group));
-            if (list == null) {
-                open.add(RosterLinks.start(
-                        network, group.next(), seats, roster -> gateway.setReplicas(share.of(queryPorts(roster)))));
-            } else {
+            if (list != null) {
                 open.add(follow(list, gateway));
             }
+            open.add(RosterLinks.start(network, group.next(), seats, roster -> {
+                if (list == null) {
+                    gateway.setReplicas(share.of(queryPorts(roster)));
+                }
+                if (routing == Routing.KEY) {
+                    gateway.routeByKey(
+                            roster.replicas().stream().map(RosterEntry::id).toList());
+                }
+            }));
             LOG.info("listening at http://{}:{}", host, gateway.port());
             return open;
         });

@@ -1,12 +1,11 @@
 package tipfleet.serving.answer;
 
-import tipfleet.protocol.chain.Tip;
-
 import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admitted;

@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.Tip;
 
 /**
  * The answers that one event loop has given more than once at the present tip. It is consulted after admission and

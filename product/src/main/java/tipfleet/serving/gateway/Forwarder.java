@@ -1,13 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.serving.api.Answer;
-import tipfleet.serving.api.AnswerCache;
-import org.jspecify.annotations.Nullable;
-import tipfleet.serving.admission.TipGate.Refused;
-import tipfleet.serving.api.Route;
-import tipfleet.protocol.poll.TipId;
-import tipfleet.serving.answer.TipName;
-
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,10 +7,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.AnswerCache;
+import tipfleet.serving.api.Route;
 
 /** A gateway's backend on one event loop: the calls that are out, and the timers that move them on. */
 public final class Forwarder implements Backend {
@@ -42,11 +41,11 @@ public final class Forwarder implements Backend {
     private boolean timerSet;
     private volatile long hedgeDelayNanos;
 
-    Forwarder(EventLoop loop, TipProofs polls, ReplicaPool replicas, GatewayMetrics metrics) {
+    Forwarder(EventLoop loop, TipProofs polls, ReplicaPool replicas, KeyRouter router, GatewayMetrics metrics) {
         this.loop = loop;
         this.replicas = replicas;
         this.metrics = metrics;
-        chooser = new ReplicaChooser(replicas);
+        chooser = new ReplicaChooser(replicas, router);
         proofs = new ProofQueue(polls, loop);
         loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::sweep), 0, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -66,6 +65,11 @@ public final class Forwarder implements Backend {
             proofs.await(hedged);
             hedged.begin(likelyTip);
         }
+    }
+
+    @Override
+    public boolean ledgerLost() {
+        return replicas.anySaysLedgerIsLost();
     }
 
     @Override

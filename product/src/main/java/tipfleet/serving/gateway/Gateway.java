@@ -36,6 +36,7 @@ public final class Gateway implements AutoCloseable {
 
     private final GatewaySettings settings;
     private final ReplicaPool replicas;
+    private final KeyRouter router;
     private final QueryServer server;
     private final List<Future<?>> timers;
     private PollResult announced = PollResult.NONE;
@@ -49,6 +50,7 @@ public final class Gateway implements AutoCloseable {
             GatewaySettings settings, Network network, TipProofs polls, Extensions extensions, EventLoopGroup loops) {
         this.settings = settings;
         replicas = new ReplicaPool(network, loops);
+        router = new KeyRouter(replicas, network.fleet()::id);
         var registry = new PrometheusRegistry();
         network.describeIn(registry);
         List<Forwarder> forwarders = new CopyOnWriteArrayList<>();
@@ -59,7 +61,7 @@ public final class Gateway implements AutoCloseable {
                 new JsonRpc(),
                 new QueryMetrics(registry),
                 loop -> {
-                    forwarders.add(new Forwarder(loop, polls, replicas, metrics));
+                    forwarders.add(new Forwarder(loop, polls, replicas, router, metrics));
                     return extensions.backend().apply(loop, forwarders.getLast());
                 },
                 extensions.upgrades(),
@@ -81,6 +83,11 @@ public final class Gateway implements AutoCloseable {
         replicas.setReplicas(endpoints);
     }
 
+    /** From now on, routes by key among the owners that these live replicas make. Any thread may call it. */
+    public void routeByKey(List<String> replicaIds) {
+        router.setLiveReplicas(replicaIds);
+    }
+
     /** Turns unready, answers for the drain time, and then finishes the requests that have arrived. */
     @Override
     public void close() {
@@ -92,6 +99,7 @@ public final class Gateway implements AutoCloseable {
         }
         server.close();
         timers.forEach(timer -> timer.cancel(false));
+        router.close();
         replicas.close();
     }
 

@@ -139,7 +139,10 @@ final class HedgedCall implements ProofQueue.Waiter {
         ReplicaLink link = freshLink(nowNanos);
         if (link == null) {
             link = forwarder.chooser.choose(
-                    nowNanos, ReplicaLink.DEAD_SILENCE_NANOS, other -> mayRepeat ? !isAt(other) : !hasAsked(other));
+                    call.route(),
+                    nowNanos,
+                    ReplicaLink.DEAD_SILENCE_NANOS,
+                    other -> mayRepeat ? !isAt(other) : !hasAsked(other));
         }
         if (link == null) {
             forwarder.watch(this);
@@ -170,7 +173,8 @@ final class HedgedCall implements ProofQueue.Waiter {
 
     /** A replica that has not had this call, and that is not keeping others waiting. */
     private @Nullable ReplicaLink freshLink(long nowNanos) {
-        return forwarder.chooser.choose(nowNanos, forwarder.hedging.delayNanos(), link -> !hasAsked(link));
+        return forwarder.chooser.choose(
+                call.route(), nowNanos, forwarder.hedging.delayNanos(), link -> !hasAsked(link));
     }
 
     private void ask(ReplicaLink link, long nowNanos) {

@@ -1,8 +1,6 @@
 package tipfleet.serving.gateway;
 
 import io.netty.channel.EventLoop;
-import tipfleet.serving.link.LinkPacer;
-
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.link.ByteBudget;
+import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
 
 /** A gateway's links to its replicas, and the choice among them. Any thread may use it. */
@@ -49,6 +49,17 @@ final class ReplicaPool implements AutoCloseable {
                         : new ReplicaLink(network, pacers.get(dialled++ % pacers.size()), replica, largeAnswers))
                 .toList();
         retiring.addAll(old.values());
+    }
+
+    /** Of two links to replicas with one name, the ready one. */
+    Map<String, ReplicaLink> byReplicaId() {
+        return links.stream()
+                .collect(Collectors.toMap(
+                        ReplicaLink::replicaId, link -> link, (one, other) -> one.isReady() ? one : other));
+    }
+
+    boolean anySaysLedgerIsLost() {
+        return links.stream().anyMatch(link -> link.isReady() && link.ledgerLost());
     }
 
     int listed() {

@@ -58,8 +58,8 @@ final class GatewayLink extends LinkFrames.Reader {
     private @Nullable ByteBuf batch;
     private boolean flushDue;
     private boolean pieceDue;
-    private boolean statusDue = true;
-    private boolean saidReady;
+    private boolean statusDue;
+    private @Nullable ReplicaStatus said;
     private boolean draining;
     private int ticks = 1;
 
@@ -102,9 +102,7 @@ final class GatewayLink extends LinkFrames.Reader {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes();
-        int wanted = replica.packets.received(System.nanoTime());
-        statusDue |= wanted != ticks;
-        ticks = wanted;
+        ticks = replica.packets.received(System.nanoTime());
         serve();
     }
 
@@ -224,12 +222,11 @@ final class GatewayLink extends LinkFrames.Reader {
 
     private void flush() {
         flushDue = false;
-        boolean ready = !draining && backend.ready();
-        if (statusDue || ready != saidReady) {
+        ReplicaStatus status = new ReplicaStatus(!draining && backend.ready(), backend.ledgerLost(), ticks);
+        if (statusDue || !status.equals(said)) {
             statusDue = false;
-            saidReady = ready;
-            int start = LinkFrames.begin(out(), LinkFrames.STATUS);
-            LinkFrames.end(out().writeBoolean(ready).writeByte(ticks), start);
+            said = status;
+            status.write(out());
         }
         if (batch != null) {
             write();

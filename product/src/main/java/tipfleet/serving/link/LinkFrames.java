@@ -23,7 +23,7 @@ import tipfleet.protocol.ledger.Hash;
  *          CANCEL   id[4]
  *          PING                                         asks for a STATUS
  * replica  NAME     id                                  its first frame
- *          STATUS   ready[1] ticks[1]                   also whenever it changes; see PacketRate
+ *          STATUS   ready[1] ledgerLost[1] ticks[1]     also whenever it changes; see PacketRate
  *          ANSWER   id[4] status[2] namesTip[1] length[4] the body, unless it is longer than a piece
  *          PIECE    id[4] more of the body
  *          REFUSED  id[4] code message

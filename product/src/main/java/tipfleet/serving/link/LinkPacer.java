@@ -1,10 +1,10 @@
 package tipfleet.serving.link;
 
-import java.util.ArrayList;
 import io.netty.channel.EventLoop;
-import tipfleet.runtime.os.Lifecycle;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import tipfleet.runtime.os.Lifecycle;
 
 /**
  * Writes the links of one of a gateway's event loops, at most once a tick. After a quiet tick it writes at once, so only

@@ -1,20 +1,17 @@
 package tipfleet.serving.link;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
@@ -24,7 +21,6 @@ import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
-import tipfleet.serving.answer.Loops;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Status;
 
@@ -79,7 +75,6 @@ public final class ReplicaLink implements AutoCloseable {
     private boolean flushDue;
     private boolean pinging;
     private boolean owesReply;
-    private int ticks = 1;
     private long flushedNanos;
 
     /** Calls that the replica may still be working on for nobody, and since when there have been any. */
@@ -88,7 +83,7 @@ public final class ReplicaLink implements AutoCloseable {
     private long cancelledNanos;
 
     private volatile String replicaId = "";
-    private volatile boolean ready;
+    private volatile ReplicaStatus status = ReplicaStatus.UNKNOWN;
     private volatile int outstanding;
     private volatile long heardNanos;
 
@@ -115,7 +110,11 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** Whether the link is open, and the replica has last said that it is ready. */
     public boolean isReady() {
-        return ready;
+        return status.ready();
+    }
+
+    public boolean ledgerLost() {
+        return status.ledgerLost();
     }
 
     public int outstanding() {
@@ -174,7 +173,8 @@ public final class ReplicaLink implements AutoCloseable {
         long silence = silenceNanos(nowNanos);
         if (silence > REDIAL_SILENCE_NANOS) {
             channel.close();
-        } else if (silence > PROBE_NANOS || nowNanos - heardNanos > (ready ? IDLE_PING_NANOS : UNREADY_PING_NANOS)) {
+        } else if (silence > PROBE_NANOS
+                || nowNanos - heardNanos > (isReady() ? IDLE_PING_NANOS : UNREADY_PING_NANOS)) {
             ping();
         }
         if (!cancelled.isEmpty() && nowNanos - cancelledNanos > CANCEL_NANOS) {
@@ -216,6 +216,7 @@ public final class ReplicaLink implements AutoCloseable {
         ByteBuf whole;
         Channel to;
         synchronized (this) {
+            int ticks = status.ticks();
             if (ticks > 1 && nowNanos - flushedNanos < ticks * LinkPacer.TICK_NANOS) {
                 return false;
             }
@@ -276,7 +277,7 @@ public final class ReplicaLink implements AutoCloseable {
             pinging = false;
             owesReply = false;
             cancelled.clear();
-            ready = false;
+            status = ReplicaStatus.UNKNOWN;
             waitingNanos = NOT_WAITING;
             lost = callers;
             callers = new IntObjectHashMap<>();
@@ -301,7 +302,7 @@ public final class ReplicaLink implements AutoCloseable {
         void received(byte type, ByteBuf fields) {
             switch (type) {
                 case LinkFrames.NAME -> replicaId = LinkFrames.readText(fields);
-                case LinkFrames.STATUS -> status(fields.readBoolean(), fields.readByte());
+                case LinkFrames.STATUS -> told(ReplicaStatus.read(fields));
                 case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
                 case LinkFrames.PIECE -> piece(fields.readInt(), fields);
                 case LinkFrames.REFUSED -> {
@@ -324,10 +325,9 @@ public final class ReplicaLink implements AutoCloseable {
             forgetCancelled();
         }
 
-        private void status(boolean isReady, int wantedTicks) {
+        private void told(ReplicaStatus said) {
             synchronized (ReplicaLink.this) {
-                ready = isReady;
-                ticks = wantedTicks;
+                status = said;
                 pinging = false;
             }
         }

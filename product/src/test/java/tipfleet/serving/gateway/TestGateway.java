@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
@@ -30,9 +31,13 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     private volatile PollResult latest = PollResult.NONE;
 
     public TestGateway(int threads, Supplier<TipId> tip, Endpoint... replicas) {
+        this(threads, TestServer.NETWORK, tip, replicas);
+    }
+
+    public TestGateway(int threads, Network network, Supplier<TipId> tip, Endpoint... replicas) {
         this.tip = tip;
         loops = Transport.eventLoops("test-gateway", threads);
-        gateway = new Gateway(GatewaySettings.onLoopback(0), TestServer.NETWORK, this, Gateway.Extensions.NONE, loops);
+        gateway = new Gateway(GatewaySettings.onLoopback(0), network, this, Gateway.Extensions.NONE, loops);
         gateway.setReplicas(List.of(replicas));
         loops.scheduleWithFixedDelay(this::poll, 0, 1, TimeUnit.MILLISECONDS);
     }

@@ -72,6 +72,15 @@ class ThroughGatewayTest {
     }
 
     @Test
+    void gatewayPassesOnThatTheLedgerIsLost() {
+        replica.gate.ledgerLost = true;
+
+        TestServer.eventually()
+                .until(() ->
+                        gateway.send(Wire.request("GET", "/v1/tip")).headers().containsKey("Ledger-Lost"));
+    }
+
+    @Test
     void streamResumesAndTellsOfAFork() throws IOException {
         replica.gate.moveTo(A7, A8, B9);
         try (Wire client = new Wire(gateway.port())) {

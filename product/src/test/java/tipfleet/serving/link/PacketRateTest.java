@@ -1,7 +1,8 @@
 package tipfleet.serving.link;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class PacketRateTest {
     private long nowNanos;

@@ -1,0 +1,129 @@
+package tipfleet.serving.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.http.TestServer.eventually;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.shard.Owners;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.serving.gateway.ScriptedReplica.Mood;
+import tipfleet.serving.http.Wire;
+
+class RoutingTest {
+    private static final FleetId FLEET = new FleetId(7);
+    private static final Shards SHARDS = Shards.ofFleet(FLEET.toString());
+
+    private final Network network = Network.loopback(Credentials.generate());
+    private final Map<String, ScriptedReplica> replicas = new TreeMap<>();
+    private TestGateway front;
+    private Owners owners;
+
+    @BeforeEach
+    void start() {
+        network.fleet().adopt(FLEET);
+        for (int i = 0; i < Owners.SMALLEST_SHARING_FLEET; i++) {
+            replicas.put("replica-" + i, new ScriptedReplica("replica-" + i, network));
+        }
+        owners = Owners.of(replicas.keySet());
+        Endpoint[] endpoints =
+                replicas.values().stream().map(ScriptedReplica::endpoint).toArray(Endpoint[]::new);
+        front = new TestGateway(1, network, () -> new TipId(1, 1, 1, hash(1)), endpoints);
+        front.awaitReady(replicas.size());
+    }
+
+    @AfterEach
+    void stop() {
+        front.close();
+        replicas.values().forEach(ScriptedReplica::close);
+    }
+
+    @Test
+    void queryForOldHistoryGoesToItsFirstOwnerAndIsHedgedAtItsSecondAndThenAnywhere() throws IOException {
+        routeByKey();
+        Address account = new Address(1, 2, 3);
+        List<String> ranked = owners.of(SHARDS.of(account));
+        replicas.values().forEach(replica -> replica.mood = Mood.WORKING);
+
+        try (Wire client =
+                new Wire(front.port()).send(Wire.request("GET", "/v1/accounts/" + account + "/transactions"))) {
+            eventually()
+                    .until(() -> replicas.values().stream()
+                                    .filter(ScriptedReplica::isKeepingACall)
+                                    .count()
+                            == 3);
+
+            assertThat(ranked).allMatch(owner -> replicas.get(owner).isKeepingACall());
+            replicas.get(ranked.getLast()).answerKept();
+            assertThat(client.read().body()).startsWith(ranked.getLast());
+        }
+    }
+
+    @Test
+    void queryWhoseOwnersAreGoneIsAnsweredByAnother() throws IOException {
+        routeByKey();
+        List<String> ranked = owners.of(SHARDS.of(hash(0)));
+
+        ranked.forEach(owner -> replicas.get(owner).close());
+
+        assertThat(answererOf(hash(0))).isIn(replicas.keySet()).isNotIn(ranked);
+    }
+
+    @Test
+    void callsThatArriveTogetherShareFewReplicas() throws IOException {
+        Set<String> answerers = new HashSet<>();
+        eventually().until(() -> {
+            answerers.clear();
+            try (Wire client = new Wire(front.port())) {
+                client.send(ThreadLocalRandom.current()
+                        .ints(ReplicaChooser.MAX_BATCH, 0, 1 << 30)
+                        .mapToObj(height -> Wire.request("GET", "/v1/blocks/" + height))
+                        .collect(Collectors.joining()));
+                for (int i = 0; i < ReplicaChooser.MAX_BATCH; i++) {
+                    answerers.add(client.read().body().split(" ", -1)[0]);
+                }
+            }
+            return answerers.size() == 1;
+        });
+    }
+
+    /** Waits until a run of fresh hashes are all answered by their first owners. */
+    private void routeByKey() {
+        front.gateway.routeByKey(List.copyOf(replicas.keySet()));
+        eventually().until(() -> {
+            for (int i = 0; i < 8; i++) {
+                Hash hash = hash(ThreadLocalRandom.current().nextLong());
+                if (!answererOf(hash).equals(owners.of(SHARDS.of(hash)).getFirst())) {
+                    return false;
+                }
+            }
+            return true;
+        });
+    }
+
+    private String answererOf(Hash hash) throws IOException {
+        return front.send(Wire.request("GET", "/v1/transactions/" + hash))
+                .body()
+                .split(" ", -1)[0];
+    }
+
+    private static Hash hash(long number) {
+        return new Hash(0, 0, 0, number);
+    }
+}
