@@ -842,6 +842,7 @@ components:
               url: {type: [string, 'null']}
               height: {type: [integer, 'null']}
               trouble: {type: [string, 'null']}
+              report: {$ref: '#/components/schemas/NodeReport'}
         blocks:
           description: The tree of blocks that are not settled yet, oldest first.
           type: array
@@ -849,12 +850,26 @@ components:
         waitingFor:
           type: [string, 'null']
           description: >-
-            Why the tip is not moving at this moment: nothing, copies, absent_replicas, most_replicas, stragglers,
-            rest_of_fork or handover.
+            Why the tip is not moving at this moment: copies, most_replicas, stragglers or record.
         holdingBack: {type: array, items: {type: string}, description: The serving replicas that lack the next block.}
         alarms: {type: array, items: {$ref: '#/components/schemas/Error'}}
         coordinators: {type: array, items: {type: object, required: [id, url, role, generation, term, logIndex]}}
         feedUrl: {type: [string, 'null']}
+        feeds:
+          type: array
+          items:
+            type: object
+            required: [id, url]
+            properties:
+              report: {$ref: '#/components/schemas/NodeReport'}
+        storage:
+          description: How many live nodes have the tip and the head, and how far behind the archive is. Only the leader knows.
+          type: [object, 'null']
+          required: [tipAtReplicas, headAtReplicas, headAtFeeds, unrecordedMillis, unarchivedBlocks, archiveReads]
+    NodeReport:
+      description: A node's own word on itself, which is a few seconds old at most.
+      type: [object, 'null']
+      required: [version, diskBytes, diskBudgetBytes, unarchivedBlocks, archiveReads]
     Drain:
       type: object
       required: [replica, drained]

@@ -9,8 +9,13 @@ import tipfleet.runtime.control.FleetText;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.net.Mappers;
 
-@Command(name = "status", description = "Show the tip, the replicas and the coordinators, and any alarm.")
+@Command(
+        name = "status",
+        description =
+                "Show the tip, the replicas and the coordinators, and any alarm. The exit status is 3 if there is one.")
 final class StatusCommand implements Callable<Integer> {
+    private static final int EXIT_ALARM = 3;
+
     @Mixin
     private AdminOptions fleet;
 
@@ -20,15 +25,18 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the body of GET /v1/fleet instead.")
     private boolean json;
 
+    private boolean alarmed;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         fleet.run(admin -> {
             FleetView view = admin.fleet();
+            alarmed = !view.alarms().isEmpty();
             System.out.println(
                     json
                             ? Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(view)
                             : FleetText.status(view, all));
         });
-        return 0;
+        return alarmed ? EXIT_ALARM : 0;
     }
 }

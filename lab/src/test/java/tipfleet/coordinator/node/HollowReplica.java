@@ -15,6 +15,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.replica.Confirmation;
@@ -27,6 +28,7 @@ import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.MonotonicClock;
+import tipfleet.runtime.os.Release;
 
 /** A replica's real session over real links, with no store: it holds each block within 150 ms of hearing of it. */
 final class HollowReplica implements SessionEffects, AutoCloseable {
@@ -60,6 +62,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
         this.gaps = gaps;
         this.session = new ReplicaSession(
                 id, Pretence.addresses(id), ThreadLocalRandom.current().nextLong(), StampedChain.EMPTY, this);
+        session.reportChanged(new NodeReport(Release.VERSION, 1_250_000_000, 8_000_000_000L, 0, 7));
         this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
         loop.execute(() -> chainChanged(StampedChain.EMPTY));
     }

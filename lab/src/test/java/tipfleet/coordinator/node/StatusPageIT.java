@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.chaos.Sandbox;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.runtime.os.Release;
 
 /** Needs {@code chromium}. With {@code -Dstatus.replicas=1000 -Dstatus.screenshot=FILE} it makes the docs' picture. */
 @Tag("tools")
@@ -57,6 +58,9 @@ class StatusPageIT {
         assertThat(page).containsOnlyOnce("<g class=\"served tip\">");
         assertThat(page.split(" data-id=", -1)).hasSize(REPLICAS + 1);
         assertThat(page).contains("replica-" + REPLICAS / 5 + ": gone", "drained");
+        assertThat(page)
+                .contains("<td>1.25 of 8.00 GB</td>", "0 blocks behind", 7 * (REPLICAS - 1) + " reads by replicas");
+        assertThat(page).contains(REPLICAS - 3 + " of the tip", "<td>" + Release.VERSION + "</td>");
         assertThat(page).contains("&lt;1 GB left in &lt;data&gt;/blocks").doesNotContain("<data>");
         assertThat(page).doesNotContain(fleet.local.credentials().secret());
     }

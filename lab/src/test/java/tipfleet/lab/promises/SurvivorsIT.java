@@ -56,6 +56,24 @@ class SurvivorsIT {
     }
 
     @Test
+    void statusExitsWithAnErrorAndCallsNobodyServingWhileAllRefuse() throws Exception {
+        start(2);
+        Launcher.Result well = UpFleet.eventually(() -> fleet.run("status"), status -> status.status() == 0);
+        assertThat(well.out())
+                .contains("2 serving", "the tip is at 2 replicas")
+                .containsPattern("replica-0 .* \\d+\\.\\d+\\.\\d+");
+
+        fleet.kill("coordinator-1");
+        fleet.kill("coordinator-2");
+        Thread.sleep(Duration.ofSeconds(2));
+
+        assertThat(Http.get(fleet.url("replica-0").resolve("/v1/tip")).status()).isEqualTo(503);
+        Launcher.Result unwell = fleet.run("status");
+        assertThat(unwell.out()).contains("0 serving", "ALARM");
+        assertThat(unwell.status()).isEqualTo(3);
+    }
+
+    @Test
     void replicasAreReplacedUnderNewNamesWithNoDrainAndTheFleetThenRestarts() throws Exception {
         start(3);
         Deque<String> live = new ArrayDeque<>(fleet.ids("replica"));

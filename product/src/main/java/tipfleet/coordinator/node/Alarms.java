@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.node.CoordinatorHost.Observation;
 import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.runtime.control.FleetView.Alarm;
@@ -19,6 +20,9 @@ import tipfleet.runtime.control.FleetView.Alarm;
 final class Alarms {
     /** A straggler is benched within this time, so a longer wait has a cause that will not mend itself. */
     private static final long HELD_NANOS = SECONDS.toNanos(3);
+
+    /** A minute of blocks at the usual pace. */
+    private static final long MOST_UNARCHIVED = 30;
 
     private Alarms() {}
 
@@ -46,6 +50,10 @@ final class Alarms {
                                 seat
                                         + " takes far longer to answer than the other nodes, so it is kept from leading; check its link"));
             }
+        }
+        if (seen.status().tip() != null
+                && seen.status().replicas().stream().noneMatch(replica -> replica.state() == ReplicaState.SERVING)) {
+            alarms.add(new Alarm("no_replica", "no replica is serving, so every query is refused"));
         }
         BlockInfo tooDeep = seen.status().tooDeepFork();
         if (tooDeep != null) {
@@ -81,6 +89,12 @@ final class Alarms {
                             .formatted(
                                     NANOSECONDS.toSeconds(leading.unrecordedNanos()),
                                     archiveTrouble == null ? "" : ": " + archiveTrouble)));
+        }
+        if (leading.unarchivedBlocks() > MOST_UNARCHIVED) {
+            alarms.add(new Alarm(
+                    "archive_behind",
+                    "the archive lacks %d served blocks, which a feed keeps meanwhile"
+                            .formatted(leading.unarchivedBlocks())));
         }
         if (leading.waitingNanos() > HELD_NANOS) {
             alarms.add(new Alarm(

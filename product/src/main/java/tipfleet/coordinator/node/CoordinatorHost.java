@@ -15,6 +15,7 @@ import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.Reach;
 import tipfleet.coordinator.raft.Scheduler;
 import tipfleet.protocol.Terms;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.leader.Coordinator;
@@ -42,8 +43,12 @@ import tipfleet.runtime.os.MonotonicClock;
 final class CoordinatorHost implements Replication.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHost.class);
 
-    /** The coordinator's state at one moment. */
-    record Observation(FleetStatus status, LivePeers peers, long tipAgeNanos, long atNanos) {}
+    /**
+     * The coordinator's state at one moment.
+     *
+     * @param leasesHaveEnded this node has known no leader for so long that replicas refuse, whatever its log says
+     */
+    record Observation(FleetStatus status, LivePeers peers, long tipAgeNanos, boolean leasesHaveEnded, long atNanos) {}
 
     private final Scheduler thread;
     private final Coordinator coordinator;
@@ -59,6 +64,7 @@ final class CoordinatorHost implements Replication.Listener {
     /** That of the poll that the coordinator is waiting for. */
     private @Nullable Long ticket;
 
+    private long leaderKnownAt = Timing.LONG_AGO;
     private long tipSinceNanos = MonotonicClock.nanos();
 
     /** @param polls must run on the same loop */
@@ -191,7 +197,12 @@ final class CoordinatorHost implements Replication.Listener {
         return CompletableFuture.supplyAsync(
                 () -> {
                     long now = MonotonicClock.nanos();
-                    return new Observation(coordinator.status(now), coordinator.livePeers(), now - tipSinceNanos, now);
+                    return new Observation(
+                            coordinator.status(now),
+                            coordinator.livePeers(),
+                            now - tipSinceNanos,
+                            member().leader().isEmpty() && now - leaderKnownAt >= Timing.SILENCE,
+                            now);
                 },
                 thread::execute);
     }
@@ -220,6 +231,7 @@ final class CoordinatorHost implements Replication.Listener {
     }
 
     private void lookAtAudience() {
+        leaderKnownAt = member().leader().isPresent() ? thread.nanos() : leaderKnownAt;
         audience.look(leadingTerm != null, thread.nanos());
         thread.schedule(this::lookAtAudience, Audience.LOOK_INTERVAL);
     }

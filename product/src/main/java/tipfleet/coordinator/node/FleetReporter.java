@@ -7,6 +7,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.node.CoordinatorHost.Observation;
@@ -18,6 +19,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.leader.FleetStatus;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.FleetView;
@@ -56,6 +58,12 @@ final class FleetReporter {
         Observation seen = observe();
         FleetStatus status = seen.status();
         FleetStatus.Leading leading = status.leading();
+        List<FleetView.Feed> feeds = leading == null
+                ? List.of()
+                : leading.feeds().stream()
+                        .map(feed -> new FleetView.Feed(
+                                feed.peer().id(), url(feed.peer().api()).toString(), feed.report()))
+                        .toList();
         return new FleetView(
                 leader(leading != null),
                 tip(seen),
@@ -71,10 +79,9 @@ final class FleetReporter {
                         .toList(),
                 Alarms.of(seen, member),
                 members(),
-                seen.peers().feeds().stream()
-                        .findFirst()
-                        .map(feed -> url(feed.api()).toString())
-                        .orElse(null));
+                feeds.isEmpty() ? null : feeds.getFirst().url(),
+                feeds,
+                leading == null ? null : storage(status, leading));
     }
 
     URI url(Endpoint node) {
@@ -104,12 +111,30 @@ final class FleetReporter {
         return seen.status().replicas().stream()
                 .map(replica -> new FleetView.Replica(
                         replica.id(),
-                        replica.state(),
+                        replica.state() == ReplicaState.SERVING && seen.leasesHaveEnded()
+                                ? ReplicaState.CATCHING_UP
+                                : replica.state(),
                         replica.drained(),
                         replica.state() == ReplicaState.GONE ? null : "http://" + replica.queries(),
                         replica.height(),
-                        replica.trouble()))
+                        replica.trouble(),
+                        replica.report()))
                 .toList();
+    }
+
+    private static FleetView.Storage storage(FleetStatus status, FleetStatus.Leading leading) {
+        FleetStatus.Copies copies = leading.copies();
+        return new FleetView.Storage(
+                copies.tipAtReplicas(),
+                copies.headAtReplicas(),
+                copies.headAtFeeds(),
+                NANOSECONDS.toMillis(leading.unrecordedNanos()),
+                leading.unarchivedBlocks(),
+                status.replicas().stream()
+                        .map(FleetStatus.Replica::report)
+                        .filter(Objects::nonNull)
+                        .mapToLong(NodeReport::archiveReads)
+                        .sum());
     }
 
     private static List<FleetView.Block> blocks(Chain chain) {

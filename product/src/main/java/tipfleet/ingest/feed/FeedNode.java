@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Network;
@@ -25,6 +26,7 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Metrics;
+import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
@@ -70,11 +72,12 @@ public final class FeedNode implements AutoCloseable {
         EventLoopGroup links = eventLoop("links");
         resources.add(CoordinatorLinks.ofFeed(
                 network, links, settings.coordinators(), registrar::opened, registrar::received, registrar::closed));
-        links.scheduleAtFixedRate(
-                Lifecycle.orCrash(registrar::heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
+
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, registrar::replicas));
         Intake intake = new Intake(registrar, oldBlocks, spool, relay);
         SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, archive, registrar::current));
+        Runnable heartbeat = () -> registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
+        links.scheduleAtFixedRate(Lifecycle.orCrash(heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
         describe(data, registrar, spool, archiver);
 
         ApiServer api = resources.add(ApiServer.bind(network, settings.port()));

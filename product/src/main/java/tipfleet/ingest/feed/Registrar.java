@@ -24,6 +24,7 @@ import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.runtime.net.ApiException;
 
@@ -179,10 +180,10 @@ final class Registrar {
     }
 
     /** Call it every {@link Timing#RENEWAL_INTERVAL}. Followers hear it too, so that one can lead if only they do. */
-    void heartbeat() {
+    void heartbeat(NodeReport report) {
         locked(() -> {
             // Listed under the lock, or it could undo what a later registration has told the leader.
-            FromFeed.Heartbeat beat = new FromFeed.Heartbeat(held.get());
+            FromFeed.Heartbeat beat = new FromFeed.Heartbeat(held.get(), report);
             isCurrent &= System.nanoTime() - heardNanos < Timing.SILENCE;
             if (leader != null && !subscribed && System.nanoTime() - subscribeFromNanos >= 0) {
                 subscribe(leader);

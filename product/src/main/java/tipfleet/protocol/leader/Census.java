@@ -43,6 +43,19 @@ final class Census {
         }
     }
 
+    FleetStatus.Copies copies() {
+        Registered head = log.chain().head();
+        long ofTip = counted.keySet().stream()
+                .filter(member -> member.holdsTip(log.tipOrder()))
+                .count();
+        return head == null
+                ? new FleetStatus.Copies(0, 0, 0)
+                : new FleetStatus.Copies(
+                        log.tipOrder() == 0 ? 0 : (int) ofTip,
+                        live.holdersOf(head.order()),
+                        feeds.copiesOf(head.block()));
+    }
+
     long heldByAny() {
         return live.heldBy(1);
     }

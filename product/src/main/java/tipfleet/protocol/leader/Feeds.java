@@ -22,6 +22,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToFeed;
 
 /**
@@ -38,6 +39,9 @@ final class Feeds {
 
         @Nullable
         Sources sources;
+
+        @Nullable
+        NodeReport report;
 
         Subscriber(FromFeed.Subscribe subscription) {
             peer = subscription.feed();
@@ -95,6 +99,7 @@ final class Feeds {
         Subscriber feed = subscribers.get(link);
         if (feed != null) {
             heard(feed, now);
+            feed.report = heartbeat.report();
             feed.digests.clear();
             feed.digests.addAll(heartbeat.digests());
             link.send(new ToFeed.Missing(term, chain.version(), missing(chain)));
@@ -146,6 +151,13 @@ final class Feeds {
             copies += feed.live && feed.digests.contains(block.digest()) ? 1 : 0;
         }
         return copies;
+    }
+
+    List<FleetStatus.Feed> status() {
+        return subscribers.values().stream()
+                .filter(feed -> feed.live)
+                .map(feed -> new FleetStatus.Feed(feed.peer, feed.report))
+                .toList();
     }
 
     /** The live feeds. */

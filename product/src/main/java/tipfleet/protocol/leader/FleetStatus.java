@@ -2,11 +2,14 @@ package tipfleet.protocol.leader;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.poll.TipId;
 
 /**
@@ -25,7 +28,7 @@ public record FleetStatus(
         @Nullable Leading leading) {
 
     /**
-     * The last three fields are known only to the leader.
+     * The last four fields are known only to the leader.
      *
      * @param height that of the newest block that it holds on the head's branch
      * @param holdsTipBack it serves and lacks a block that others hold
@@ -39,7 +42,13 @@ public record FleetStatus(
             boolean drained,
             @Nullable Long height,
             boolean holdsTipBack,
-            @Nullable String trouble) {}
+            @Nullable String trouble,
+            @Nullable NodeReport report) {}
+
+    public record Feed(Peer peer, @Nullable NodeReport report) {}
+
+    /** How many live nodes have each block. Feeds are counted only until the block is served. */
+    public record Copies(int tipAtReplicas, int headAtReplicas, int headAtFeeds) {}
 
     /**
      * The counts are for this term.
@@ -47,7 +56,24 @@ public record FleetStatus(
      * @param waitingNanos how long a newer block has been registered without the tip moving
      * @param unrecordedNanos how long the archive has been asked for a record without storing one
      */
-    public record Leading(long term, Wait waitingFor, long waitingNanos, long benchings, long unrecordedNanos) {}
+    public record Leading(
+            long term,
+            Wait waitingFor,
+            long waitingNanos,
+            long benchings,
+            long unrecordedNanos,
+            Copies copies,
+            List<Feed> feeds) {
+        /** The most served blocks that any feed keeps because the archive lacks them. */
+        public long unarchivedBlocks() {
+            return feeds.stream()
+                    .map(Feed::report)
+                    .filter(Objects::nonNull)
+                    .mapToLong(NodeReport::unarchivedBlocks)
+                    .max()
+                    .orElse(0);
+        }
+    }
 
     /** Why the tip is not moving at this moment. Each is normal for a moment, and an alarm if it lasts. */
     public enum Wait {

@@ -142,7 +142,14 @@ final class Leader {
 
     FleetStatus.Leading report(long now) {
         long waiting = log.successors().isEmpty() ? 0 : now - log.behindSince();
-        return new FleetStatus.Leading(term, waitingFor(), waiting, fleet.benchings(), tipChange.unrecordedNanos(now));
+        return new FleetStatus.Leading(
+                term,
+                waitingFor(),
+                waiting,
+                fleet.benchings(),
+                tipChange.unrecordedNanos(now),
+                fleet.census().copies(),
+                feeds.status());
     }
 
     private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {

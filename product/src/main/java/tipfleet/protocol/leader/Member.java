@@ -6,6 +6,7 @@ import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.roster.ReplicaAddresses;
@@ -27,6 +28,9 @@ final class Member {
 
     @Nullable
     String trouble;
+
+    @Nullable
+    NodeReport nodeReport;
 
     long lastRenewal;
 
@@ -62,6 +66,7 @@ final class Member {
         link = from;
         holdings = renewal.holdings();
         trouble = renewal.trouble();
+        nodeReport = renewal.report() == null ? nodeReport : renewal.report();
         lastRenewal = renewal.number();
         heardStamp = Math.max(heardStamp, renewal.heardStamp());
         reached = Math.max(reached, holdings == null ? 0 : holdings.newest());

@@ -29,7 +29,8 @@ final class StatusReport {
                                     ? null
                                     : heightByOrder.get(member.holdings.newest()),
                             leader != null && member != null && leader.isHeldBackBy(member),
-                            member == null ? null : member.trouble);
+                            member == null ? null : member.trouble,
+                            member == null ? null : member.nodeReport);
                 })
                 .toList();
         return new FleetStatus(

@@ -18,6 +18,12 @@ final class Tally {
         return size;
     }
 
+    int holdersOf(long order) {
+        return countByOrder.tailMap(order).values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+    }
+
     /** The order of the newest block that at least this many (and at least one) hold, or 0. */
     long heldBy(int count) {
         int holders = 0;

@@ -1,6 +1,7 @@
 package tipfleet.protocol.message;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Placement;
@@ -16,7 +17,11 @@ public sealed interface FromFeed {
     record Subscribe(Peer feed, long incarnation) implements FromFeed {}
 
     /** Keeps the feed live. The digests are those of its files whose blocks have not been served. */
-    record Heartbeat(List<Hash> digests) implements FromFeed {}
+    record Heartbeat(List<Hash> digests, @Nullable NodeReport report) implements FromFeed {
+        public Heartbeat(List<Hash> digests) {
+            this(digests, null);
+        }
+    }
 
     /** Safe to repeat. It goes unanswered if the leader changes. */
     record Register(BlockInfo block, Placement placement) implements FromFeed {

@@ -15,6 +15,7 @@ public sealed interface ToCoordinator {
      * @param heardStamp the newest stamp heard in this term, which proves that the replica can hear
      * @param holdings null while it cannot vouch for its store
      * @param trouble what keeps it from importing, for the operator
+     * @param report sent with each hello, and then now and again
      * @param hello sent until the leader has answered
      * @param leaving it has stopped answering for good
      */
@@ -29,6 +30,7 @@ public sealed interface ToCoordinator {
             long rosterVersion,
             @Nullable Holdings holdings,
             @Nullable String trouble,
+            @Nullable NodeReport report,
             @Nullable Hello hello,
             boolean leaving)
             implements ToCoordinator {}

@@ -12,6 +12,7 @@ import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.poll.PollResult;
@@ -33,6 +34,9 @@ public final class ReplicaSession {
      * going. That is safe: a leader that has really been deposed can grant nothing.
      */
     private static final long FORGET_TERM_AFTER = 2 * Timing.LEASE;
+
+    /** Every this many renewals, one carries the report for the operator. */
+    private static final int REPORT_EVERY = 8;
 
     private final String id;
     private final ReplicaAddresses addresses;
@@ -57,6 +61,7 @@ public final class ReplicaSession {
     private ReplicaState state = ReplicaState.CATCHING_UP;
     private @Nullable Holdings holdings;
     private @Nullable String trouble;
+    private @Nullable NodeReport report;
     private @Nullable String lostTip;
     private boolean nameInUse;
     private boolean leaving;
@@ -111,6 +116,10 @@ public final class ReplicaSession {
     /** Tells the operator, through the fleet's status, what keeps this replica from importing. */
     public void troubleChanged(@Nullable String description) {
         trouble = description;
+    }
+
+    public void reportChanged(NodeReport latest) {
+        report = latest;
     }
 
     /** Decides, once and within a bounded time, for requests whose tickets this result covers. */
@@ -256,6 +265,7 @@ public final class ReplicaSession {
                         roster.version(),
                         holdings,
                         lostTip == null ? trouble : lostTip,
+                        !to.introduced() || sent % REPORT_EVERY == 0 ? report : null,
                         to.introduced() ? null : new ToCoordinator.Hello(addresses),
                         leaving));
     }

@@ -10,7 +10,9 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.message.NodeReport;
 
 /** A {@link FleetView} for a terminal. */
 public final class FleetText {
@@ -25,10 +27,13 @@ public final class FleetText {
         summary.add(List.of(
                 "replicas",
                 Arrays.stream(ReplicaState.values())
-                        .map(state -> view.count(state) + " " + state)
+                        .map(state -> view.count(state) + " " + name(state, view))
                         .collect(joining(", "))));
         summary.add(List.of("leader", Objects.requireNonNullElse(view.leader(), "none")));
-        summary.add(List.of("feed", Objects.requireNonNullElse(view.feedUrl(), "unknown")));
+        view.feeds()
+                .forEach(feed ->
+                        summary.add(List.of("feed", feed.id() + " " + feed.url() + " " + version(feed.report()))));
+        summary.addAll(storage(view.storage()));
         view.alarms().forEach(alarm -> summary.add(List.of("ALARM", alarm.message())));
         return Stream.of(table(summary), members(view), replicas(view, all))
                 .filter(part -> !part.isEmpty())
@@ -49,6 +54,37 @@ public final class FleetText {
                     member.url()));
         }
         return table(rows);
+    }
+
+    /** Replicas that are fit to serve refuse every query until there is a tip. */
+    private static String name(ReplicaState state, FleetView view) {
+        return state == ReplicaState.SERVING && view.tip() == null ? "awaiting a block" : state.toString();
+    }
+
+    private static List<List<String>> storage(FleetView.@Nullable Storage storage) {
+        if (storage == null) {
+            return List.of();
+        }
+        String copies = "the tip is at %d replicas; the head at %d replicas and %d feeds"
+                .formatted(storage.tipAtReplicas(), storage.headAtReplicas(), storage.headAtFeeds());
+        String archive = String.format(
+                Locale.ROOT,
+                "%d blocks and %.1f s of records behind; %,d reads by replicas",
+                storage.unarchivedBlocks(),
+                storage.unrecordedMillis() / 1e3,
+                storage.archiveReads());
+        return List.of(List.of("copies", copies), List.of("archive", archive));
+    }
+
+    private static String version(@Nullable NodeReport report) {
+        return report == null ? "" : report.version();
+    }
+
+    private static String disk(@Nullable NodeReport report) {
+        return report == null || report.diskBudgetBytes() == 0
+                ? ""
+                : String.format(
+                        Locale.ROOT, "%.2f of %.2f GB", report.diskBytes() / 1e9, report.diskBudgetBytes() / 1e9);
     }
 
     private static String tip(FleetView view) {
@@ -75,15 +111,17 @@ public final class FleetText {
                 .limit(everyone ? Long.MAX_VALUE : MOST_LISTED)
                 .forEach(replica -> rows.add(List.of(
                         replica.id(),
-                        replica.state().toString(),
+                        name(replica.state(), view),
                         Objects.toString(replica.height(), ""),
+                        disk(replica.report()),
+                        version(replica.report()),
                         Objects.toString(replica.url(), ""),
                         note(view, replica))));
         int unlisted = view.replicas().size() - rows.size();
         if (rows.isEmpty()) {
             return "";
         }
-        rows.addFirst(List.of("REPLICA", "STATE", "HEIGHT", "URL", ""));
+        rows.addFirst(List.of("REPLICA", "STATE", "HEIGHT", "DISK", "VERSION", "URL", ""));
         return table(rows) + (unlisted > 0 ? "\nand " + unlisted + " more; --all lists them" : "");
     }
 

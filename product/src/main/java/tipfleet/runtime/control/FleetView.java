@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.NodeReport;
 
 /**
  * The body of {@code GET /v1/fleet}.
@@ -14,6 +15,8 @@ import tipfleet.protocol.ledger.Hash;
  * @param waitingFor why the tip is not moving at this moment; null if it is the head, or the source does not lead
  * @param holdingBack the serving replicas that lack the next block
  * @param alarms what needs an operator, in words
+ * @param feedUrl that of the first of the feeds
+ * @param storage null if the source does not lead
  */
 public record FleetView(
         @Nullable String leader,
@@ -25,13 +28,15 @@ public record FleetView(
         List<String> holdingBack,
         List<Alarm> alarms,
         List<Member> coordinators,
-        @Nullable String feedUrl) {
+        @Nullable String feedUrl,
+        List<Feed> feeds,
+        @Nullable Storage storage) {
 
     /** The tip, and how long the source has known it. */
     public record TipView(long height, Hash hash, long epoch, long finalHeight, long ageMillis) {}
 
     /**
-     * One replica. Only the leader knows the last two.
+     * One replica. Only the leader knows the last three.
      *
      * @param drained an operator keeps it from serving
      * @param height that of the newest block that it holds on the head's branch
@@ -43,7 +48,26 @@ public record FleetView(
             boolean drained,
             @Nullable String url,
             @Nullable Long height,
-            @Nullable String trouble) {}
+            @Nullable String trouble,
+            @Nullable NodeReport report) {}
+
+    /** A live feed. */
+    public record Feed(String id, String url, @Nullable NodeReport report) {}
+
+    /**
+     * Where the newest blocks are, and how the archive keeps up.
+     *
+     * @param unrecordedMillis how long the archive has been asked for a record of the tip without storing one
+     * @param unarchivedBlocks the most served blocks that any feed keeps because the archive lacks them
+     * @param archiveReads by all live replicas, since each started
+     */
+    public record Storage(
+            int tipAtReplicas,
+            int headAtReplicas,
+            int headAtFeeds,
+            long unrecordedMillis,
+            long unarchivedBlocks,
+            long archiveReads) {}
 
     /** A block, and whether it is or precedes the tip and the ledger's head. */
     public record Block(long height, Hash hash, Hash parent, long sizeBytes, boolean onTipChain, boolean onHeadChain) {}

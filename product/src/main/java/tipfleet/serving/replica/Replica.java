@@ -14,6 +14,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.CoordinatorLinks;
@@ -23,6 +24,7 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.Metrics;
+import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
@@ -142,7 +144,10 @@ public final class Replica implements AutoCloseable {
         // A fleet with no tip has nobody to take this replica's requests meanwhile, so it is joined at once.
         Chain chain = progress.chain();
         joined |= !warmUp.isWorthWaitingFor() || (chain.version() > 0 && chain.tip() == null);
-        session.report(joined || chain.version() == 0 ? progress.holdings() : null, report.update(progress));
+        session.report(
+                joined || chain.version() == 0 ? progress.holdings() : null,
+                report.update(progress),
+                new NodeReport(Release.VERSION, 0, 0, 0, 0));
     }
 
     private final class Wiring implements SessionHost.Listener {

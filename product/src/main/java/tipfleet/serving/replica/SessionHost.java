@@ -16,6 +16,7 @@ import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.replica.Confirmation;
@@ -93,9 +94,10 @@ final class SessionHost {
     }
 
     /** Tells the coordinator what is held, and what keeps this replica from holding more. */
-    void report(@Nullable Holdings holdings, @Nullable String trouble) {
+    void report(@Nullable Holdings holdings, @Nullable String trouble, NodeReport about) {
         submit(now -> {
             session.troubleChanged(trouble);
+            session.reportChanged(about);
             session.holdingsChanged(holdings, now);
         });
     }

@@ -30,13 +30,28 @@ function drawFigures() {
   byId("tip-detail").textContent = tip
     ? `${tip.hash.slice(0, 12)}…, epoch ${number(tip.epoch)}, ${(tip.ageMillis / 1000).toFixed(1)} s old`
     : "";
-  const serving = replicas.filter((replica) => replica.state === "serving").length;
+  const serving = tip ? replicas.filter((replica) => replica.state === "serving").length : 0;
   byId("serving").textContent = `${number(serving)} of ${number(replicas.length)}`;
   byId("serving-detail").textContent = replicas.length ? `${((100 * serving) / replicas.length).toFixed(1)}% of the replicas` : "";
   byId("waiting").textContent = fleet.leader !== fleet.source ? "unknown" : waitingFor ? `awaits ${words(waitingFor)}` : "none pending";
   const more = holdingBack.length > 3 ? ` and ${holdingBack.length - 3} more` : "";
   byId("holding-back").textContent = holdingBack.length ? `Held back by ${holdingBack.slice(0, 3).join(", ")}${more}` : "";
-  byId("coordinators").replaceChildren(...fleet.coordinators.map((node) => element("li", `${node.id}: ${node.role}`, node.role)));
+  byId("coordinators").replaceChildren(
+    ...fleet.coordinators.map((node) => element("li", `${node.id}: ${node.role} ${node.version ?? ""}`, node.role)),
+    ...fleet.feeds.map((feed) => element("li", `${feed.id}: feed ${feed.report?.version ?? ""}`)));
+}
+
+function drawStorage() {
+  const { storage } = fleet;
+  if (!storage) {
+    for (const id of ["copies", "archive"]) [byId(id).textContent, byId(`${id}-detail`).textContent] = ["unknown", ""];
+    return;
+  }
+  byId("copies").textContent = `${number(storage.tipAtReplicas)} of the tip`;
+  byId("copies-detail").textContent = `The head is at ${number(storage.headAtReplicas)} replicas and ${storage.headAtFeeds} feeds`;
+  byId("archive").textContent = `${number(storage.unarchivedBlocks)} blocks behind`;
+  byId("archive-detail").textContent =
+    `Records are ${(storage.unrecordedMillis / 1000).toFixed(1)} s behind; ${number(storage.archiveReads)} reads by replicas`;
 }
 
 // The head's branch takes the top lane. Each other branch takes the first lane that is free at its heights.
@@ -104,6 +119,8 @@ function drawReplicas() {
 
   const note = (replica) =>
     [holding.has(replica.id) && "holds the tip back", replica.drained && "drained", replica.trouble].filter(Boolean).join("; ");
+  const disk = ({ report }) =>
+    report?.diskBudgetBytes ? `${(report.diskBytes / 1e9).toFixed(2)} of ${(report.diskBudgetBytes / 1e9).toFixed(2)} GB` : "";
   const search = byId("search").value.trim();
   const onlyUnusual = !search && replicas.length > MOST_ROWS;
   const listed = replicas.filter((replica) => (onlyUnusual ? replica.state !== "serving" || note(replica) : replica.id.includes(search)));
@@ -112,7 +129,8 @@ function drawReplicas() {
   byId("rows").replaceChildren(...listed.slice(0, MOST_ROWS).map((replica) => {
     const row = element("tr", "");
     row.append(element("td", replica.id), element("td", words(replica.state), replica.state),
-      element("td", replica.height === null ? "" : number(replica.height)), element("td", replica.url ?? ""), element("td", note(replica)));
+      element("td", replica.height === null ? "" : number(replica.height)), element("td", disk(replica)),
+      element("td", replica.report?.version ?? ""), element("td", replica.url ?? ""), element("td", note(replica)));
     return row;
   }));
 }
@@ -143,6 +161,7 @@ async function refresh() {
   byId("fleet").classList.remove("stale");
   byId("connection").textContent = `As ${fleet.source} saw it at ${new Date().toLocaleTimeString()}`;
   drawFigures();
+  drawStorage();
   drawTree();
   drawReplicas();
 }

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.message.NodeReport;
 
 class FleetTextTest {
     private final FleetView view = new FleetView(
             null,
-            null,
+            new FleetView.TipView(8, new Hash(1, 0, 0, 0), 1, 0, 0),
             IntStream.range(0, 1000).mapToObj(FleetTextTest::replica).toList(),
             "c0",
             List.of(),
@@ -18,15 +20,43 @@ class FleetTextTest {
             List.of("replica-12"),
             List.of(),
             List.of(),
-            null);
+            null,
+            List.of(),
+            new FleetView.Storage(999, 12, 1, 4_500, 3, 1_234));
 
     @Test
     void aLargeFleetListsOnlyWhatNeedsALook() {
         assertThat(FleetText.status(view, false))
                 .contains("999 serving, 1 benched", "and 998 more")
-                .containsPattern("replica-12 +serving +holds the tip back");
+                .containsPattern("replica-12 +serving +1.25 of 2.00 GB +0.5.0 +holds the tip back");
         assertThat(FleetText.status(view, true).lines().filter(line -> line.startsWith("replica-")))
                 .hasSize(1000);
+    }
+
+    @Test
+    void copiesAndTheArchivesLagAreShown() {
+        assertThat(FleetText.status(view, false))
+                .contains("the tip is at 999 replicas; the head at 12 replicas and 1 feeds")
+                .contains("3 blocks and 4.5 s of records behind; 1,234 reads");
+    }
+
+    @Test
+    void nobodyIsSaidToServeBeforeTheFirstTip() {
+        FleetView empty = new FleetView(
+                "c0",
+                null,
+                List.of(replica(1)),
+                "c0",
+                List.of(),
+                null,
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                null);
+
+        assertThat(FleetText.status(empty, true)).doesNotContain("serving").contains("1 awaiting a block");
     }
 
     @Test
@@ -42,6 +72,7 @@ class FleetTextTest {
                 false,
                 null,
                 null,
-                troubled ? "full\n\033[2J" : null);
+                troubled ? "full\n\033[2J" : null,
+                new NodeReport("0.5.0", 1_250_000_000, 2_000_000_000, 0, 0));
     }
 }
