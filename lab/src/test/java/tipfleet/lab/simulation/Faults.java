@@ -38,7 +38,7 @@ final class Faults {
         ReplicaHost replica = scheduler.pick(world.replicas);
         CoordinatorHost leader = world.raft.leader();
         CoordinatorHost node = leader != null && scheduler.chance(0.8) ? leader : scheduler.pick(world.raft.nodes);
-        return switch (scheduler.random.nextInt(26)) {
+        return switch (scheduler.random.nextInt(27)) {
             case 0, 1, 2, 3 -> fail(replica);
             case 4, 5, 6 -> fail(node);
             case 7, 8 -> splitAround(node);
@@ -53,7 +53,8 @@ final class Faults {
             case 19 -> world.raft.stallDisks();
             case 20, 21, 22 -> breakClock(scheduler.pick(List.of(replica, node, scheduler.pick(world.gateways))));
             case 23 -> pause(scheduler.pick(world.gateways));
-            case 24 -> world.archive.goAway();
+            case 25 -> cutOffFromCoordinator(replica);
+case 24 -> world.archive.goAway();
             default -> scheduler.chance(0.3) ? powerCut() : world.network.storm();
         };
     }
@@ -97,6 +98,14 @@ final class Faults {
 
     Runnable cutOff(ReplicaHost replica) {
         return all(deafen(replica), mute(replica));
+    }
+
+    /** Gateways still reach it, and go on naming blocks. */
+    Runnable cutOffFromCoordinator(ReplicaHost replica) {
+        say("cut", replica);
+        return all(
+                world.promises.cutOff(replica.name),
+                world.network.cut((from, to) -> from.equals(replica.name) && to.startsWith("coordinator")));
     }
 
     Runnable deafen(ReplicaHost replica) {

@@ -9,11 +9,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.leader.Policy;
 import tipfleet.protocol.replica.ImportPlan;
+import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.testing.Mutant;
 
@@ -123,7 +125,7 @@ final class Scenario {
             require(moved, "P4 progress", "the tip is stuck at epoch %d", epoch);
         }
         world.awaitCalm(RECOVERY);
-        require(scheduler.runUntil(this::rostersAgree, RECOVERY), "roster", "some copy differs from the log's");
+        require(scheduler.runUntil(this::rostersAgree, RECOVERY), "roster", "copies differ from the log's: %s", rosters().map(roster -> roster.version() % 10_000 + "/" + roster.replicas().size()).collect(Collectors.groupingBy(x -> x, Collectors.counting())));
         world.check();
     }
 
@@ -205,11 +207,12 @@ final class Scenario {
     private boolean rostersAgree() {
         List<String> names =
                 world.replicas.stream().map(replica -> replica.name).toList();
-        return Stream.concat(
-                        world.gateways.stream().map(GatewayHost::roster),
-                        world.replicas.stream().map(ReplicaHost::roster))
-                .allMatch(roster ->
+        return rosters().allMatch(roster ->
                         roster.replicas().stream().map(RosterEntry::id).toList().equals(names));
+    }
+
+    private Stream<Roster> rosters() {
+        return Stream.concat(world.gateways.stream().map(GatewayHost::roster), world.replicas.stream().map(ReplicaHost::roster));
     }
 
     private long mergedEntries() {

@@ -108,14 +108,21 @@ final class World {
                 || replicas.stream().anyMatch(replica -> replica.isRunning() && replica.disk.hasDurably(block));
     }
 
-    /** Queries a ready replica whenever the last start has not been answered from, as busy clients would at once. */
+    /** Queries a ready replica whenever the last choice has not been answered from, as busy clients would at once. */
     private void probe() {
         TipId started = raft.startedInThisGeneration();
-        if (started != null && started.epoch() > promises.newestEpoch()) {
+        if (started != null && raft.chain().epoch() > promises.newestEpoch()) {
             replicas.reversed().stream()
                     .filter(ReplicaHost::isReady)
                     .limit(2)
                     .forEach(replica -> replica.run(replica::query));
+        }
+    }
+
+    /** One client has just had a new tip. The worst moment for another's request is now, with older polls in flight. */
+    void queryAtOnce() {
+        for (ReplicaHost replica : replicas.subList(0, Math.min(replicas.size(), 6))) {
+            replica.after(1, replica::query);
         }
     }
 

@@ -158,7 +158,7 @@ final class FleetReporter {
                     MemberStatus status = heard.get(seat);
                     String url = url(book.endpoint(seat)).toString();
                     return status == null
-                            ? new FleetView.Member(seat, url, FleetView.Member.UNREACHABLE, 0, 0, 0)
+                            ? new FleetView.Member(seat, url, FleetView.Member.UNREACHABLE, 0, 0, 0, null)
                             : new FleetView.Member(
                                     seat,
                                     url,
@@ -167,7 +167,7 @@ final class FleetReporter {
                                             ? 0
                                             : status.generation().number(),
                                     status.term(),
-                                    status.end().index());
+                                    status.end().index(), status.version());
                 })
                 .toList();
     }

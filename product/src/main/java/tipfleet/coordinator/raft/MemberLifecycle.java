@@ -19,6 +19,7 @@ import tipfleet.coordinator.raft.PeerMessage.Report;
 import tipfleet.coordinator.raft.PeerMessage.Seed;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.Terms;
+import tipfleet.runtime.os.Release;
 
 /**
  * Whether a member runs Raft, and in which generation. Owned by the log's thread, except where stated.
@@ -299,7 +300,7 @@ final class MemberLifecycle {
                 member.listener().reach(),
                 member.roundTrips().slowPeers(),
                 diskTrouble,
-                running == null ? null : running.archiveTrouble());
+                running == null ? null : running.archiveTrouble(), Release.VERSION);
     }
 
     private Recovery newRecovery() {

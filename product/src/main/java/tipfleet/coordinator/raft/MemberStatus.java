@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowPeers those whose answers take far longer than a quorum's
  * @param diskTrouble why it cannot write its log, and so has stepped aside
  * @param archiveTrouble why it, as leader, could not write its last record
+ * @param version its release
  */
 public record MemberStatus(
         Role role,
@@ -29,7 +30,7 @@ public record MemberStatus(
         Reach reach,
         List<String> slowPeers,
         @Nullable String diskTrouble,
-        @Nullable String archiveTrouble) {
+        @Nullable String archiveTrouble, String version) {
     public enum Role {
         /** It waits to rejoin or found, and has no log or a damaged one. */
         BLANK,

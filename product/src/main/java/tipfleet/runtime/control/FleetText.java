@@ -42,7 +42,7 @@ public final class FleetText {
 
     public static String members(FleetView view) {
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("COORDINATOR", "ROLE", "GENERATION", "TERM", "LOG", "STATUS PAGE"));
+        rows.add(List.of("COORDINATOR", "ROLE", "GENERATION", "TERM", "LOG", "VERSION", "STATUS PAGE"));
         for (FleetView.Member member : view.coordinators()) {
             boolean heard = !member.role().equals(FleetView.Member.UNREACHABLE);
             rows.add(List.of(
@@ -50,7 +50,7 @@ public final class FleetText {
                     member.role(),
                     heard ? Integer.toString(member.generation()) : "",
                     heard ? Integer.toString(member.term()) : "",
-                    heard ? Long.toString(member.logIndex()) : "",
+                    heard ? Long.toString(member.logIndex()) : "", Objects.requireNonNullElse(member.version(), ""),
                     member.url()));
         }
         return table(rows);

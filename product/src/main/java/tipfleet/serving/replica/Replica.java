@@ -32,6 +32,7 @@ import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.StoreUsage;
 
 /** One replica: opens its parts, joins them up, and closes them in an order that fails no request. */
 public final class Replica implements AutoCloseable {
@@ -147,7 +148,17 @@ public final class Replica implements AutoCloseable {
         session.report(
                 joined || chain.version() == 0 ? progress.holdings() : null,
                 report.update(progress),
-                new NodeReport(Release.VERSION, 0, 0, 0, 0));
+                describe());
+    }
+
+    private NodeReport describe() {
+        StoreUsage usage = store.usage();
+        return new NodeReport(
+                Release.VERSION,
+                usage.usedBytes(),
+                usage.budgetBytes(),
+                usage.unsealedEntries(),
+                store.counters().archiveReads.sum());
     }
 
     private final class Wiring implements SessionHost.Listener {
