@@ -54,7 +54,7 @@ final class Faults {
             case 20, 21, 22 -> breakClock(scheduler.pick(List.of(replica, node, scheduler.pick(world.gateways))));
             case 23 -> pause(scheduler.pick(world.gateways));
             case 25 -> cutOffFromCoordinator(replica);
-case 24 -> world.archive.goAway();
+            case 24 -> world.archive.goAway();
             default -> scheduler.chance(0.3) ? powerCut() : world.network.storm();
         };
     }

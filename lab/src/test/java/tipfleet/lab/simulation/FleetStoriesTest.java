@@ -70,7 +70,7 @@ class FleetStoriesTest {
                 .singleElement()
                 .asString()
                 .matches("the tip waited 26\\d\\d ms for " + block
-                        + ": copies 10\\d\\d ms, stragglers 1600 ms, record \\d+ ms;"
+                        + ": copies 10\\d\\d ms, (most_replicas \\d+ ms, )?stragglers 1600 ms, record \\d+ ms;"
                         + " went on without replica-\\d \\(benched\\), replica-\\d \\(benched\\)");
     }
 

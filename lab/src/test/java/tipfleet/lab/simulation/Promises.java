@@ -53,7 +53,7 @@ final class Promises {
             uses.put(tip.epoch(), use);
             neverStepsBack(tip);
             hasEnoughCopies(tip);
-world.queryAtOnce();
+            world.queryAtOnce();
         }
         require(use.tip.equals(tip), "P1 one block an epoch", "%s has %s, and another had %s", replica, tip, use.tip);
         for (long at : announcedAt.tailMap(tip.epoch(), false).values()) {

@@ -43,7 +43,10 @@ final class ReplicaHost extends Host implements SessionEffects {
         front = new Front(this, world);
         importer = new Importer(world, this, disk);
         run(importer::plan);
-        awaitQuery();
+        // Every third is asked only through gateways, so no poll of its own tells it that it is cut off.
+        if (index % 3 != 2) {
+            awaitQuery();
+        }
     }
 
     boolean isReady() {

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
@@ -125,7 +124,7 @@ final class Scenario {
             require(moved, "P4 progress", "the tip is stuck at epoch %d", epoch);
         }
         world.awaitCalm(RECOVERY);
-        require(scheduler.runUntil(this::rostersAgree, RECOVERY), "roster", "copies differ from the log's: %s", rosters().map(roster -> roster.version() % 10_000 + "/" + roster.replicas().size()).collect(Collectors.groupingBy(x -> x, Collectors.counting())));
+        require(scheduler.runUntil(this::rostersAgree, RECOVERY), "roster", "some copy differs from the log's");
         world.check();
     }
 
@@ -207,12 +206,15 @@ final class Scenario {
     private boolean rostersAgree() {
         List<String> names =
                 world.replicas.stream().map(replica -> replica.name).toList();
-        return rosters().allMatch(roster ->
+        return rosters()
+                .allMatch(roster ->
                         roster.replicas().stream().map(RosterEntry::id).toList().equals(names));
     }
 
     private Stream<Roster> rosters() {
-        return Stream.concat(world.gateways.stream().map(GatewayHost::roster), world.replicas.stream().map(ReplicaHost::roster));
+        return Stream.concat(
+                world.gateways.stream().map(GatewayHost::roster),
+                world.replicas.stream().map(ReplicaHost::roster));
     }
 
     private long mergedEntries() {

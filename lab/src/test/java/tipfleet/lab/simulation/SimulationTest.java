@@ -29,6 +29,16 @@ class SimulationTest {
     }
 
     @Test
+    void everyOneOfAThousandReplicasGetsTheWholeRosterInItsTurn() {
+        World world = World.serving(Setup.of(1_000).withQueryGap(100 * Timing.SECOND), 1);
+
+        world.scheduler.runFor(22 * Timing.SECOND);
+
+        assertThat(world.replicas)
+                .allMatch(replica -> replica.roster().replicas().size() == 1_000);
+    }
+
+    @Test
     void theLeadersWaitsDoNotAddUpWhenForksBurstAndImportsAreSlow() {
         for (LongFunction<Optional<String>> trial : List.of(new ForkTrial(), new ForkTrial.Late())) {
             assertThat(LongStream.range(0, 500).parallel().mapToObj(trial).flatMap(Optional::stream))

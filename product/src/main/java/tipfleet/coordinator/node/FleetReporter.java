@@ -167,7 +167,8 @@ final class FleetReporter {
                                             ? 0
                                             : status.generation().number(),
                                     status.term(),
-                                    status.end().index(), status.version());
+                                    status.end().index(),
+                                    status.version());
                 })
                 .toList();
     }

@@ -300,7 +300,8 @@ final class MemberLifecycle {
                 member.listener().reach(),
                 member.roundTrips().slowPeers(),
                 diskTrouble,
-                running == null ? null : running.archiveTrouble(), Release.VERSION);
+                running == null ? null : running.archiveTrouble(),
+                Release.VERSION);
     }
 
     private Recovery newRecovery() {

@@ -30,7 +30,8 @@ public record MemberStatus(
         Reach reach,
         List<String> slowPeers,
         @Nullable String diskTrouble,
-        @Nullable String archiveTrouble, String version) {
+        @Nullable String archiveTrouble,
+        String version) {
     public enum Role {
         /** It waits to rejoin or found, and has no log or a damaged one. */
         BLANK,

@@ -23,31 +23,26 @@ final class Grants {
     /** A renewal from a replica that has a lease waits this long for others, or rounds would run back to back. */
     private static final long GATHERING = 15 * Timing.MILLISECOND;
 
-    /**
-     * Limits the roster's entries to 50,000 a second. When 1,000 replicas all need the whole roster, encoding it for each
-     * at once would keep the leader from their renewals.
-     */
-    private static final long NANOS_PER_ROSTER_ENTRY = 20_000;
-
     private record Renewed(ToReplica.Receipt receipt, boolean nearlySilent) {}
 
     private final long term;
     private final Replay log;
     private final ServedTip served;
     private final Effects effects;
+    private final RosterDeliveries rosters;
 
     private Map<Member, Renewed> inRound = new LinkedHashMap<>();
     private Map<Member, Renewed> awaitingRound = new LinkedHashMap<>();
     private long round;
     private long roundDueAt = Timing.NEVER;
     private long sequence;
-    private long rosterBudgetSpentUntil = Timing.LONG_AGO;
 
     Grants(long term, Replay log, ServedTip served, Effects effects) {
         this.term = term;
         this.log = log;
         this.served = served;
         this.effects = effects;
+        this.rosters = new RosterDeliveries(log);
     }
 
     void answerAfterRound(Member member, ToReplica.Receipt receipt, long now) {
@@ -57,9 +52,9 @@ final class Grants {
         roundDueAt = Math.min(roundDueAt, now + (canWait ? GATHERING : 0));
     }
 
-    /** Starts a round if one is due and none is open. */
     void advance(long now) {
-        if (now >= nextDeadline()) {
+        rosters.advance((member, roster) -> send(member, false, null, roster, now), now);
+        if (now >= nextRoundAt()) {
             inRound = awaitingRound;
             awaitingRound = new LinkedHashMap<>();
             roundDueAt = Timing.NEVER;
@@ -67,11 +62,8 @@ final class Grants {
         }
     }
 
-    /** A generation grants nothing before its first start. */
     long nextDeadline() {
-        TipId started = log.state().started();
-        boolean begun = started != null && started.generation() == Terms.generation(term);
-        return begun && inRound.isEmpty() ? roundDueAt : Timing.NEVER;
+        return Math.min(nextRoundAt(), rosters.nextDeadline());
     }
 
     void roundConfirmed(long confirmedRound, long now) {
@@ -87,7 +79,7 @@ final class Grants {
             boolean needsCopy =
                     update == null && member.chainVersion != log.chain().version();
             ChainUpdate chainNews = needsCopy ? new ChainUpdate.Copy(log.chain()) : update;
-            send(member, renewed.nearlySilent(), chainNews, rosterNews(member, now), now);
+            send(member, renewed.nearlySilent(), chainNews, rosters.withGrant(member), now);
         });
     }
 
@@ -96,15 +88,11 @@ final class Grants {
         send(member, false, log.eventsSince(member.chainVersion), null, now);
     }
 
-    private @Nullable RosterUpdate rosterNews(Member member, long now) {
-        RosterUpdate update =
-                rosterBudgetSpentUntil > now ? null : log.state().roster().since(member.rosterVersion);
-        if (update != null) {
-            member.rosterVersion = update.toVersion();
-            rosterBudgetSpentUntil = Math.max(rosterBudgetSpentUntil, now - GATHERING)
-                    + update.changes().size() * NANOS_PER_ROSTER_ENTRY;
-        }
-        return update;
+    /** One round is open at a time, and a generation grants nothing before its first start. */
+    private long nextRoundAt() {
+        TipId started = log.state().started();
+        boolean begun = started != null && started.generation() == Terms.generation(term);
+        return begun && inRound.isEmpty() ? roundDueAt : Timing.NEVER;
     }
 
     private void send(
@@ -114,6 +102,7 @@ final class Grants {
             return;
         }
         member.chainVersion = update == null ? member.chainVersion : update.toVersion();
+        member.rosterVersion = roster == null ? member.rosterVersion : roster.toVersion();
         member.link.send(new ToReplica.Grant(
                 term,
                 ++sequence,

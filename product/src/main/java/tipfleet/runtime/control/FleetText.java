@@ -50,7 +50,8 @@ public final class FleetText {
                     member.role(),
                     heard ? Integer.toString(member.generation()) : "",
                     heard ? Integer.toString(member.term()) : "",
-                    heard ? Long.toString(member.logIndex()) : "", Objects.requireNonNullElse(member.version(), ""),
+                    heard ? Long.toString(member.logIndex()) : "",
+                    Objects.requireNonNullElse(member.version(), ""),
                     member.url()));
         }
         return table(rows);

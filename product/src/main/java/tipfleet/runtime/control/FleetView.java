@@ -75,7 +75,14 @@ public record FleetView(
     public record Alarm(String code, String message) {}
 
     /** A coordinator node, whose role is leader, follower, recovering, blank, founding or unreachable. */
-    public record Member(String id, String url, String role, int generation, int term, long logIndex, @Nullable String version) {
+    public record Member(
+            String id,
+            String url,
+            String role,
+            int generation,
+            int term,
+            long logIndex,
+            @Nullable String version) {
         public static final String UNREACHABLE = "unreachable";
     }
 

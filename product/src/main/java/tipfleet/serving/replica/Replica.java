@@ -146,9 +146,7 @@ public final class Replica implements AutoCloseable {
         Chain chain = progress.chain();
         joined |= !warmUp.isWorthWaitingFor() || (chain.version() > 0 && chain.tip() == null);
         session.report(
-                joined || chain.version() == 0 ? progress.holdings() : null,
-                report.update(progress),
-                describe());
+                joined || chain.version() == 0 ? progress.holdings() : null, report.update(progress), describe());
     }
 
     private NodeReport describe() {
