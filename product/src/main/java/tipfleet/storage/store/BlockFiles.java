@@ -56,7 +56,7 @@ final class BlockFiles implements AutoCloseable {
     /** Reads from this disk while it has a sound file, and else from the archive, as {@link SlowReads} allows. */
     BlockFile reader(BlockInfo block) {
         if (!isLocal(block)) {
-            return new BlockFile(block, archived.apply(block));
+            return archiveReader(block);
         }
         ByteSource local = open.of(block);
         return new BlockFile(block, (position, into) -> {
@@ -81,6 +81,10 @@ final class BlockFiles implements AutoCloseable {
         ArchivedBlockBytes bytes = archived.apply(block);
         bytes.prefetch(position);
         return new BlockFile(block, bytes);
+    }
+
+    BlockFile archiveReader(BlockInfo block) {
+        return new BlockFile(block, archived.apply(block));
     }
 
     BlockFile localReader(BlockInfo block) {

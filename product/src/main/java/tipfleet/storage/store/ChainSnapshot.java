@@ -1,5 +1,6 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.history.HistoryUnavailableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -30,11 +31,13 @@ final class ChainSnapshot implements Snapshot {
     private final BlockHeader header;
     private final IndexedBlock[] newestFirst;
     private final long finalHeight;
+    private final WindowKeeper keeper;
     private final SealedHistory sealed;
     private final BlockFiles files;
 
     private ChainSnapshot(
-            BlockHeader header, List<IndexedBlock> chain, long finalHeight, SealedHistory sealed, BlockFiles files) {
+            BlockHeader header, List<IndexedBlock> chain, long finalHeight, WindowKeeper keeper, SealedHistory sealed, BlockFiles files) {
+        this.keeper = keeper;
         this.header = header;
         this.newestFirst = chain.toArray(IndexedBlock[]::new);
         this.finalHeight = finalHeight;
@@ -57,7 +60,7 @@ final class ChainSnapshot implements Snapshot {
                 BlockInfo block = chain.isEmpty()
                         ? Objects.requireNonNull(top)
                         : chain.getFirst().info();
-                return new ChainSnapshot(block.header(), chain, top == null ? -1 : top.height(), sealed, files);
+                return new ChainSnapshot(block.header(), chain, top == null ? -1 : top.height(), keeper, sealed, files);
             }
             retained.forEach(IndexedBlock::close);
         }
@@ -87,8 +90,15 @@ final class ChainSnapshot implements Snapshot {
     }
 
     @Override
+    public @Nullable BlockHeader storedBlock(Hash hash) {
+        BlockInfo recent = inWindow(hash);
+        BlockInfo block = recent != null ? recent : inRuns(hash);
+        return block == null ? null : block.header();
+    }
+
+    @Override
     public Bytes ethereum(BlockHeader block) {
-        BlockFile file = onChain(block);
+        BlockFile file = reader(block);
         try {
             return file.ethereum();
         } catch (IOException e) {
@@ -98,7 +108,7 @@ final class ChainSnapshot implements Snapshot {
 
     @Override
     public void transactions(BlockHeader block, int firstIndex, int limit, Predicate<StoredTransaction> wantsMore) {
-        BlockFile file = onChain(block);
+        BlockFile file = reader(block);
         try {
             file.transactions(firstIndex, limit, StoredTransaction::new, wantsMore);
         } catch (IOException e) {
@@ -215,11 +225,32 @@ final class ChainSnapshot implements Snapshot {
         return height <= sealedTop && height >= sealed.catalog().firstHeight() ? sealed.block(height) : null;
     }
 
-    private BlockFile onChain(BlockHeader block) {
+    private BlockFile reader(BlockHeader block) {
         BlockInfo info = info(block.height());
-        if (info == null || !info.hash().equals(block.hash())) {
-            throw new IllegalArgumentException("block " + block + " is not on the chain of " + header);
+        if (info != null && info.hash().equals(block.hash())) {
+            return files.reader(info);
         }
-        return files.reader(info);
+        BlockInfo recent = inWindow(block.hash());
+        if (recent != null) {
+            return files.reader(recent);
+        }
+        BlockInfo old = inRuns(block.hash());
+        if (old == null) {
+            throw new HistoryUnavailableException("the abandoned block " + block + " is no longer stored here", null);
+        }
+        return files.archiveReader(old);
+    }
+
+    private @Nullable BlockInfo inWindow(Hash hash) {
+        Window window = keeper.window();
+        IndexedBlock unsettled = window.unsettled().get(hash);
+        Settled settled = window.entry(hash);
+        return unsettled != null ? unsettled.info() : settled != null ? settled.block() : null;
+    }
+
+    private @Nullable BlockInfo inRuns(Hash hash) {
+        long top = sealed.catalog().topHeight();
+        Settled entry = top < 0 ? null : sealed.entry(hash, top);
+        return entry == null ? null : entry.block();
     }
 }
