@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["target", "ponder/ponder-env.d.ts", "eslint.config.js"] },
+  { ignores: ["target", "src/api.generated.ts", "ponder/ponder-env.d.ts", "eslint.config.js"] },
   js.configs.recommended,
   typescript.configs.strictTypeChecked,
   { languageOptions: { parserOptions: { projectService: true } } },

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tipfleet.lab.chaos.Sandbox;
+import tipfleet.lab.fleet.Chromium;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Release;
@@ -82,14 +82,8 @@ class StatusPageIT {
     private static String open(String fragment) throws Exception {
         Path scratch = Files.createTempDirectory(folder, "browser");
         String picture = fragment.endsWith("wrong") ? null : System.getProperty("status.screenshot");
-        ProcessBuilder chromium = new ProcessBuilder(
-                        "chromium",
-                        "--headless",
-                        "--disable-background-networking",
-                        "--disable-component-update",
-                        "--no-proxy-server",
-                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                        "--user-data-dir=" + scratch.resolve("profile"),
+        ProcessBuilder chromium = Chromium.command(
+                        scratch.resolve("profile"),
                         "--window-size=1280,960",
                         "--virtual-time-budget=1500",
                         "--screenshot=" + (picture != null ? picture : scratch.resolve("page.png")),
@@ -97,10 +91,6 @@ class StatusPageIT {
                         fleet.followers().getFirst().url() + "/" + fragment)
                 .redirectOutput(scratch.resolve("page.html").toFile())
                 .redirectError(ProcessBuilder.Redirect.DISCARD);
-        if (Sandbox.isRoot()) {
-            // Containers run tests as root, which Chromium's sandbox refuses.
-            chromium.command().add(1, "--no-sandbox");
-        }
         Process browser = chromium.start();
         try {
             assertThat(browser.waitFor(90, TimeUnit.SECONDS))

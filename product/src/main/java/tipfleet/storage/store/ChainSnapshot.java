@@ -1,6 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.history.HistoryUnavailableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +16,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedTransaction;
 import tipfleet.storage.blockfile.Key;
+import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.run.References;
 import tipfleet.storage.run.Search;
 
@@ -36,7 +36,12 @@ final class ChainSnapshot implements Snapshot {
     private final BlockFiles files;
 
     private ChainSnapshot(
-            BlockHeader header, List<IndexedBlock> chain, long finalHeight, WindowKeeper keeper, SealedHistory sealed, BlockFiles files) {
+            BlockHeader header,
+            List<IndexedBlock> chain,
+            long finalHeight,
+            WindowKeeper keeper,
+            SealedHistory sealed,
+            BlockFiles files) {
         this.keeper = keeper;
         this.header = header;
         this.newestFirst = chain.toArray(IndexedBlock[]::new);

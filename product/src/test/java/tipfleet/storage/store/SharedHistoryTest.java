@@ -107,6 +107,28 @@ class SharedHistoryTest {
     }
 
     @Test
+    void abandonedBlocksCanBeReadBeforeAndAfterTheyAreSealed() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 2, 3, TIGHT)) {
+            fleet.grow(40);
+            fleet.rest();
+
+            assertThat(fleet.abandoned).hasSizeGreaterThan(1);
+            try (Snapshot snapshot =
+                    fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash())) {
+                Stores.waiting(() -> fleet.abandoned.forEach(block -> {
+                            assertThat(snapshot.block(block.hash())).isNull();
+                            assertThat(snapshot.storedBlock(block.hash())).isEqualTo(block.header());
+                            assertThat(snapshot.transactions(block.header(), 0, 100))
+                                    .map(StoredTransaction::transaction)
+                                    .isEqualTo(block.transactions());
+                        }))
+                        .run();
+            }
+            assertThat(fleet.stores.get("replica-0").inventory().damaged()).isEmpty();
+        }
+    }
+
+    @Test
     void withTheArchiveAwayTheDisksFillAndThenTheFleetCatchesUpByItself() throws IOException {
         try (StoreFleet fleet = new StoreFleet(folder, 3, 2, TIGHT)) {
             fleet.grow(20);

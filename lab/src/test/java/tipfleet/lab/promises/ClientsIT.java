@@ -1,0 +1,287 @@
+package tipfleet.lab.promises;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.Chromium;
+import tipfleet.lab.promises.HandLedger.Block;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Other people's clients, through a gateway. Needs {@code chromium}, and the programs built in lab/src/test/wallets. */
+@Tag("tools")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ClientsIT {
+    private static final Path PROGRAMS =
+            Path.of(System.getProperty("tipfleet.home", "."), "lab/src/test/wallets/target");
+    private static final String GATEWAY = "gateway-0";
+    private static final String EXCHANGE = HandLedger.address(1);
+
+    /** The ledger finalizes a block that has this many above it. */
+    private static final int FINALITY = 7;
+
+    private final HandLedger ledger = new HandLedger();
+    private final Random random = new Random(1);
+    private Path folder;
+    private UpFleet fleet;
+    private Block tip;
+    private long finalized;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) throws IOException {
+        folder = temporary;
+        fleet = new UpFleet(folder.resolve("fleet"), "--replicas", 2, "--coordinators", 1, "--ledger", "none");
+        publish(ledger.first(0), "?wait=tip");
+        grow(FINALITY);
+    }
+
+    @AfterAll
+    void stop() {
+        fleet.close();
+    }
+
+    @Test
+    void aClientGeneratedFromTheOpenApiFileReadsEveryQuery() throws Exception {
+        publish(ledger.after(tip, 3), "?wait=tip");
+        fleet.query(GATEWAY, "/v1/tip");
+
+        try (Child client = node("generated-client.js", fleet.url(GATEWAY))) {
+            assertThat(client.awaitExit(0)).contains("every query has its types");
+        }
+    }
+
+    @Test
+    @SuppressWarnings("try") // The watcher only has to be running.
+    void aWatcherCreditsEachDepositOnceThroughForksAndRestarts() throws Exception {
+        Path books = folder.resolve("books.json");
+        long start = tip.height();
+        try (Child watcher = node("deposits.js", fleet.url(GATEWAY), EXCHANGE, books)) {
+            await().atMost(Child.PATIENCE).until(() -> Files.exists(books));
+            grow(FINALITY);
+            growAndFork(4);
+            grow(3);
+            awaitCheckpoint(books);
+
+            fleet.kill(GATEWAY);
+            fork(3);
+            growAndFork(2);
+            fleet.restart(GATEWAY);
+            growAndFork(2);
+            grow(3);
+            awaitCheckpoint(books);
+        }
+        // The branch that it last saw is abandoned, and then buried deep in settled history.
+        fork(3);
+        grow(70);
+        try (Child watcher = node("deposits.js", fleet.url(GATEWAY), EXCHANGE, books)) {
+            growAndFork(2);
+            List<String> expected = blocksAbove(start)
+                    .filter(block -> block.height() <= finalized)
+                    .flatMap(ClientsIT::deposits)
+                    .toList();
+
+            await().atMost(Child.PATIENCE)
+                    .untilAsserted(() -> assertThat(Http.JSON.readTree(books).get("credited"))
+                            .map(JsonNode::asString)
+                            .isEqualTo(expected));
+            assertThat(expected).hasSizeGreaterThan(50).doesNotHaveDuplicates();
+            assertThat(Http.JSON.readTree(books).get("undone").intValue()).isPositive();
+        }
+    }
+
+    @Test
+    void viemHearsEveryLogAndItsRemovalWhileAReplicaDies() throws Exception {
+        fleet.query(GATEWAY, "/v1/tip");
+        try (Child viem = node("subscriptions.js", "ws://" + fleet.url(GATEWAY).getAuthority() + "/rpc")) {
+            await().atMost(Child.PATIENCE).until(() -> {
+                grow(1);
+                return viem.output().contains("log ") && viem.output().contains("head ");
+            });
+            grow(FINALITY);
+            long start = tip.height() - FINALITY;
+
+            growAndFork(3);
+            fleet.kill("replica-0");
+            growAndFork(3);
+            fleet.restart("replica-0");
+            List<String> expected = blocksAbove(start)
+                    .flatMap(block -> block.transactions().stream()
+                            .map(each -> block.hash() + " " + each.get("hash").asString()))
+                    .toList();
+
+            await().atMost(Child.PATIENCE)
+                    .untilAsserted(() ->
+                            assertThat(standing(viem.output(), start)).containsExactlyInAnyOrderElementsOf(expected));
+            assertThat(viem.output()).contains("removed ");
+        }
+    }
+
+    @Test
+    @SuppressWarnings("try") // The browser only has to be running.
+    void aBrowsersEventSourceOutlivesAnOutage() throws Exception {
+        List<String> heard = new CopyOnWriteArrayList<>();
+        HttpServer site = site(heard, """
+                const stream = new EventSource("%s/v1/stream");
+                for (const name of ["tip", "unavailable"])
+                  stream.addEventListener(name, (event) => fetch(`/heard?${name}=${event.lastEventId}`));
+                """.formatted(fleet.url(GATEWAY)));
+        String page = "http://127.0.0.1:" + site.getAddress().getPort() + "/";
+        try (Child browser = Child.start(folder, Chromium.command(folder.resolve("profile"), page))) {
+            await().atMost(Child.PATIENCE).until(() -> heard.contains("tip=" + tip.height() + ":" + tip.hash()));
+
+            fleet.ids("replica").forEach(fleet::kill);
+            // The first ends the open stream, and each of the others is a reconnection that was refused.
+            await().atMost(Child.PATIENCE)
+                    .until(() -> heard.stream()
+                                    .filter(event -> event.startsWith("unavailable"))
+                                    .count()
+                            >= 3);
+            for (String replica : fleet.ids("replica")) {
+                fleet.restart(replica);
+            }
+            grow(1);
+
+            await().atMost(Child.PATIENCE).until(() -> heard.contains("tip=" + tip.height() + ":" + tip.hash()));
+        } finally {
+            site.stop(0);
+        }
+    }
+
+    /** Serves a page with that script, and collects the query strings that it sends to /heard. */
+    private static HttpServer site(List<String> heard, String script) throws IOException {
+        byte[] page = ("<!doctype html><script>" + script + "</script>").getBytes(UTF_8);
+        HttpServer site = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        site.createContext("/", exchange -> {
+            try (exchange) {
+                heard.add(String.valueOf(exchange.getRequestURI().getQuery()));
+                exchange.getResponseHeaders().set("Content-Type", "text/html");
+                exchange.sendResponseHeaders(200, page.length);
+                exchange.getResponseBody().write(page);
+            }
+        });
+        site.start();
+        return site;
+    }
+
+    /** The logs above that height which were sent and not removed. None may be sent twice, or removed unsent. */
+    private Set<String> standing(String output, long start) {
+        Set<String> logs = new HashSet<>();
+        for (String line : output.substring(0, output.lastIndexOf('\n')).lines().toList()) {
+            String[] words = line.split(" ", 2);
+            if (!words[0].equals("head")
+                    && ledger.find(words[1].split(" ", -1)[0]).height() > start) {
+                assertThat(words[0].equals("log") ? logs.add(words[1]) : logs.remove(words[1]))
+                        .as(line)
+                        .isTrue();
+            }
+        }
+        return logs;
+    }
+
+    private static Stream<String> deposits(Block block) {
+        List<String> ids = new ArrayList<>();
+        for (JsonNode payment : block.transactions()) {
+            if (payment.get("status").asString().equals("success")) {
+                String hash = payment.get("hash").asString();
+                if (payment.get("to").asString("").equals(EXCHANGE)) {
+                    ids.add(hash);
+                }
+                if (payment.at("/transfers/0/to").asString().equals(EXCHANGE)) {
+                    ids.add(hash + "/0");
+                }
+            }
+        }
+        return ids.stream();
+    }
+
+    private Stream<Block> blocksAbove(long height) {
+        return tip.chain().takeWhile(block -> block.height() > height).toList().reversed().stream();
+    }
+
+    private void awaitCheckpoint(Path books) {
+        await().atMost(Child.PATIENCE)
+                .pollInterval(Duration.ofMillis(20))
+                .until(() -> Http.JSON
+                        .readTree(books)
+                        .at("/checkpoint/hash")
+                        .asString()
+                        .equals(tip.hash()));
+    }
+
+    private void growAndFork(int times) {
+        for (int i = 0; i < times; i++) {
+            grow(2);
+            fork(1 + random.nextInt(FINALITY - 1));
+        }
+    }
+
+    private void grow(int blocks) {
+        for (int i = 0; i < blocks; i++) {
+            publish(ledger.after(tip), "?wait=tip");
+        }
+    }
+
+    /** Replaces the newest blocks with as many others, which mostly repeat their payments. */
+    private void fork(int depth) {
+        tip = tip.ancestor(depth);
+        for (int i = 1; i <= depth; i++) {
+            publish(ledger.after(tip), i < depth ? "?head=false" : "?wait=tip");
+        }
+    }
+
+    /** Gives each payment a log, and a token transfer whose recipient depends on its sender. */
+    private void publish(Block block, String query) {
+        block.json().putObject("ethereum");
+        for (JsonNode payment : block.transactions()) {
+            String from = payment.get("from").asString();
+            ((ObjectNode) payment)
+                    .putArray("transfers")
+                    .addObject()
+                    .put("asset", HandLedger.address(9))
+                    .put("from", HandLedger.address(8))
+                    .put("to", from)
+                    .put("value", "1");
+            ((ObjectNode) payment)
+                    .putObject("ethereum")
+                    .putArray("logs")
+                    .addObject()
+                    .put("address", from)
+                    .put("data", "0x")
+                    .put("logIndex", "0x0")
+                    .putArray("topics");
+        }
+        finalized = Math.max(finalized, block.height() - FINALITY);
+        Http reply = fleet.offer(query + "&finalized=" + finalized, block);
+        assertThat(reply.status()).as(reply.text()).isEqualTo(202);
+        tip = block;
+    }
+
+    private Child node(String program, Object... arguments) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of("node", PROGRAMS.resolve(program).toString()));
+        Stream.of(arguments).map(String::valueOf).forEach(command::add);
+        return Child.start(folder, new ProcessBuilder(command));
+    }
+}

@@ -1,0 +1,100 @@
+// Credits each payment to one address once, by the steps of "Crediting each deposit once" in docs/api.md.
+// Usage: deposits.js URL ADDRESS FILE. The file stands in for a database, and is replaced whole at each step.
+import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { EventSource } from "eventsource";
+import createClient from "openapi-fetch";
+import type { components, paths } from "./api.generated.js";
+
+type Schemas = components["schemas"];
+
+interface Books {
+  checkpoint: Schemas["BlockName"];
+  pending: { height: number; id: string }[];
+  credited: string[];
+  /** How many pending deposits forks have taken back. */
+  undone: number;
+}
+
+const [url = "", address = "", file = ""] = process.argv.slice(2);
+const api = createClient<paths>({ baseUrl: url });
+
+function answered<T>(result: { data?: { data: T }; response: Response }): T {
+  if (result.data === undefined) throw new Error(`${result.response.url} gave ${String(result.response.status)}`);
+  return result.data.data;
+}
+
+function save(books: Books): Books {
+  writeFileSync(`${file}.new`, JSON.stringify(books), { flush: true });
+  renameSync(`${file}.new`, file);
+  return books;
+}
+
+async function load(): Promise<Books> {
+  if (existsSync(file)) return JSON.parse(readFileSync(file, "utf8")) as Books;
+  return save({ checkpoint: answered(await api.GET("/v1/tip")), pending: [], credited: [], undone: 0 });
+}
+
+async function depositsIn(block: string): Promise<string[]> {
+  const ids: string[] = [];
+  for (let cursor: string | null = ""; cursor !== null;) {
+    const page: Schemas["TransactionPage"] = answered(
+      await api.GET("/v1/blocks/{block}/transactions", { params: { path: { block }, query: { cursor, limit: 2 } } }),
+    );
+    for (const { hash, to, status, transfers = [] } of page.items) {
+      if (status !== "success") continue;
+      if (to === address) ids.push(hash);
+      ids.push(...transfers.flatMap((transfer, i) => (transfer.to === address ? [`${hash}/${String(i)}`] : [])));
+    }
+    cursor = page.next;
+  }
+  return ids;
+}
+
+async function handle(books: Books, event: string, text: string): Promise<Books> {
+  if (event === "block") {
+    const block = (JSON.parse(text) as Schemas["HeaderAnswer"]).data;
+    const found = (await depositsIn(block.hash)).map((id) => ({ height: block.height, id }));
+    return save({ ...books, checkpoint: block, pending: [...books.pending, ...found] });
+  }
+  if (event === "finalized") {
+    const { height } = (JSON.parse(text) as Schemas["HeaderAnswer"]).data;
+    const final = books.pending.filter((deposit) => deposit.height <= height).map((deposit) => deposit.id);
+    return save({ ...books, pending: books.pending.slice(final.length), credited: [...books.credited, ...final] });
+  }
+  const ancestor = event === "fork" ? (JSON.parse(text) as Schemas["ForkAnswer"]).data.commonAncestor : null;
+  if (ancestor === null) {
+    console.error(`someone must look at this: ${event} ${text}`);
+    process.exit(1);
+  }
+  const pending = books.pending.filter((deposit) => deposit.height <= ancestor.height);
+  return save({
+    ...books,
+    checkpoint: ancestor,
+    pending,
+    undone: books.undone + books.pending.length - pending.length,
+  });
+}
+
+/** Handles one stream's events in order, until anything fails. */
+async function follow(): Promise<void> {
+  let books = Promise.resolve(await load());
+  const { height, hash } = (await books).checkpoint;
+  const stream = new EventSource(`${url}/v1/stream?blocks=all&after=${String(height)}:${hash}`);
+  await new Promise((failed) => {
+    stream.onerror = failed;
+    for (const event of ["block", "fork", "finalized", "lost"]) {
+      stream.addEventListener(event, (message) => {
+        books = books.then((before) => handle(before, event, message.data as string));
+        books.catch(failed);
+      });
+    }
+  });
+  stream.close();
+  await books;
+}
+
+for (;;) {
+  await follow().catch(console.log);
+  await sleep(200);
+}
