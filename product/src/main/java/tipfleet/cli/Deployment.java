@@ -22,6 +22,7 @@ import tipfleet.runtime.net.CredentialRole;
 import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.runtime.os.TextFiles;
 import tipfleet.storage.archive.ArchiveLocation;
 
 /** A fleet's named hosts and its archive, from which every role's settings file follows. */
@@ -31,6 +32,7 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
     private static final int FEED_PORT = 7110;
     private static final int REPLICA_PORT = 7120;
     static final String ARCHIVE_KEYS = "archive-keys";
+    private static final String OWN_SETTINGS = "# `tipfleet init` rewrites the lines above, and keeps those below.";
     private static final Set<CredentialRole> NAMED = Set.of(COORDINATOR, FEED, CredentialRole.ANY);
 
     static Deployment of(List<String> coordinators, List<String> feeds, ArchiveLocation archive) {
@@ -62,11 +64,23 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
                 DurableFiles.writePrivate(cluster.folder(holder).resolve(ARCHIVE_KEYS), keys);
             }
             if (!settings.isEmpty()) {
-                String text =
-                        "# Paths are relative to this folder.\ncredentials=.\n" + String.join("\n", settings) + "\n";
-                DurableFiles.write(cluster.folder(holder).resolve(holder.role() + ".conf"), text.getBytes(UTF_8));
+                write(cluster.folder(holder).resolve(holder.role() + ".conf"), settings);
             }
         }
+    }
+
+    /** Keeps the lines that the operator has added below ours. */
+    private static void write(Path file, List<String> settings) throws IOException {
+        List<String> lines = new ArrayList<>(List.of("# Paths are relative to this folder.", "credentials=."));
+        lines.addAll(settings);
+        lines.add(OWN_SETTINGS);
+        if (Files.exists(file)) {
+            TextFiles.lines(file).stream()
+                    .dropWhile(line -> !line.equals(OWN_SETTINGS))
+                    .skip(1)
+                    .forEach(lines::add);
+        }
+        DurableFiles.write(file, (String.join("\n", lines) + "\n").getBytes(UTF_8));
     }
 
     private List<String> settings(Holder holder) {

@@ -1,6 +1,7 @@
 package tipfleet.cli;
 
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,17 +19,18 @@ final class FeedCommand implements Callable<Integer> {
 
     @Option(
             names = "--max-request",
-            defaultValue = "256MB",
             paramLabel = "SIZE",
             converter = SizeConverter.class,
-            description = "The largest JSON block to take; a binary one may be a third of it.")
-    private long maxRequestBytes;
+            description =
+                    "The largest JSON block to take; a binary one may be a third of it. Default: 256MB, or a tenth of the heap if that is less.")
+    private @Nullable Long maxRequestBytes;
 
     @Override
     public Integer call() throws Exception {
-        FeedSettings settings =
-                new FeedSettings(node.id(), node.data(), node.port(), coordinators.seats(), maxRequestBytes);
-        settings.requireHeap(Runtime.getRuntime().maxMemory());
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long limit = maxRequestBytes == null ? FeedSettings.defaultMaxRequestBytes(heapBytes) : maxRequestBytes;
+        FeedSettings settings = new FeedSettings(node.id(), node.data(), node.port(), coordinators.seats(), limit);
+        settings.requireHeap(heapBytes);
         Lifecycle.run(() -> FeedNode.start(settings, node.network(), node.archive()));
         return 0;
     }

@@ -1,8 +1,7 @@
 package tipfleet.cli;
 
+import java.io.IOException;
 import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.runtime.net.FleetIdentity;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
@@ -12,9 +11,7 @@ import tipfleet.storage.archive.ArchiveKeys;
 
 /** How a coordinator gets the fleet's id. The nodes agree on it through the archive's marker. */
 public final class FleetFounding {
-    private static final Logger LOG = LoggerFactory.getLogger(FleetFounding.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration RETRY = Duration.ofSeconds(1);
     /** Peers come first, since a mistyped {@code --archive} may name another fleet's. */
     private static final Duration PATIENCE_WITH_PEERS = Duration.ofSeconds(2);
 
@@ -34,33 +31,16 @@ public final class FleetFounding {
 
     /** For a running node that has no id. A folder of 0.4.0 may draw it; an empty one may only read it. */
     static void learnInBackground(FleetIdentity identity, Archive archive) {
-        Thread.ofVirtual().name("fleet-id").start(() -> {
-            try {
-                Thread.sleep(identity.isUpgrading() ? Duration.ZERO : PATIENCE_WITH_PEERS);
-                for (String last = ""; identity.id() == null; Thread.sleep(RETRY)) {
-                    String trouble = learn(identity, archive);
-                    if (identity.id() == null && !trouble.equals(last)) {
-                        LOG.warn("this node knows no fleet yet, and no peer has told it: {}", trouble);
-                    }
-                    last = trouble;
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-        });
-    }
-
-    /** Returns what to say if the id is still unknown. */
-    private static String learn(FleetIdentity identity, Archive archive) {
-        try {
-            if (identity.isUpgrading()) {
-                identity.adopt(archive.mark(FleetId.random(), TIMEOUT));
-            } else {
-                archive.marker(TIMEOUT).ifPresent(identity::adopt);
-            }
-            return "the archive " + archive + " has no marker. Check --archive and --coordinators";
-        } catch (ArchiveAwayException | SetupException e) {
-            return String.valueOf(e.getMessage());
+        if (identity.isUpgrading()) {
+            identity.findInBackground(Duration.ZERO, () -> archive.mark(FleetId.random(), TIMEOUT));
+        } else {
+            identity.findInBackground(
+                    PATIENCE_WITH_PEERS,
+                    () -> archive.marker(TIMEOUT)
+                            .orElseThrow(
+                                    () -> new IOException(
+                                            "no peer has told it one, and the archive " + archive
+                                                    + " has no marker. Check --coordinators and --archive; a new fleet needs --create")));
         }
     }
 }

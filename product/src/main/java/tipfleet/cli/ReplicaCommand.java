@@ -3,10 +3,12 @@ package tipfleet.cli;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tipfleet.coordinator.node.ArchiveRecords;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.HeapKeeper;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
+import tipfleet.serving.replica.FolderUpgrade;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.replica.Replica;
 import tipfleet.serving.replica.ReplicaLoops;
@@ -29,6 +31,7 @@ final class ReplicaCommand implements Callable<Integer> {
         Priorities.lowerCompiler();
         ReplicaSettings settings = replica.settings(node.id(), node.data(), node.port(), StoreSettings.DEFAULT);
         Network network = node.network();
+        network.fleet().holdBackWhileUpgrading();
         Archive archive = node.archive();
         int queryThreads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_QUERY_THREADS);
         Lifecycle.run(() -> {
@@ -36,6 +39,7 @@ final class ReplicaCommand implements Callable<Integer> {
             open.add(HeapKeeper.start());
             ReplicaLoops loops = open.add(ReplicaLoops.create(1, 1, queryThreads));
             open.add(Replica.start(settings, network, archive, loops, open.add(replica.startWarmUp())));
+            FolderUpgrade.start(network.fleet(), node.data(), archive, ArchiveRecords::newestChain);
             return open;
         });
         return 0;

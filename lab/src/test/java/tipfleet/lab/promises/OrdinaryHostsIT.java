@@ -63,6 +63,13 @@ class OrdinaryHostsIT {
     }
 
     @Test
+    void feedStartsInASmallContainer() throws Exception {
+        try (Child _ = feed("-XX:MaxRAM=1g")) {
+            awaitLive();
+        }
+    }
+
+    @Test
     void nodeFollowsANameToItsNewAddressWithinSeconds() throws Exception {
         Files.writeString(hosts, "127.0.0.1 localhost\n127.0.0.2 the_coordinator\n");
         try (ServerSocket before = listen("127.0.0.2");

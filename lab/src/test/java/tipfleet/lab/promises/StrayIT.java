@@ -48,4 +48,35 @@ class StrayIT {
             assertThat(fleet.query(STRAY, "/v1/tip").text()).contains(other.hash());
         }
     }
+
+    @Test
+    void folderOfTheLastReleaseWithAnotherChainNeverTakesTheFleetsId(@TempDir Path directory) throws Exception {
+        Path home = directory.resolve("fleet");
+        String golden = "lab/src/test/resources/release-0.4.0/fleet.tar.gz";
+        Process unpack = new ProcessBuilder("tar", "-xzf", golden, "-C", directory.toString()).start();
+        assertThat(unpack.waitFor()).isZero();
+        Path old = Files.move(home.resolve(STRAY), directory.resolve("old"));
+        try (var fleet = new UpFleet(home, "--replicas", 2, "--ledger", "none")) {
+            fleet.stop();
+            for (String node : fleet.ids()) {
+                Folders.delete(fleet.data(node));
+            }
+            Folders.delete(home.resolve("archive"));
+            Files.move(old, fleet.data(STRAY));
+            for (String node : fleet.ids("coordinator")) {
+                fleet.restart(node, "--create");
+                eventually(() -> fleet.isRunning(node), running -> !running);
+            }
+            fleet.up();
+            Block first = new HandLedger().first(0);
+            fleet.publishAndAwaitTip(first);
+
+            eventually(
+                    () -> Files.readString(home.resolve("logs/" + STRAY + ".log")),
+                    log -> log.contains("not known to be on the chain"));
+            assertThat(Http.get(fleet.url(STRAY).resolve("/v1/tip")).status()).isEqualTo(503);
+            assertThat(fleet.query("replica-1", "/v1/tip").text()).contains(first.hash());
+            assertThat(fleet.data(STRAY)).isDirectoryContaining("glob:**/tipfleet+1+*");
+        }
+    }
 }

@@ -19,6 +19,7 @@ import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.Generation;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.Frames;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -74,6 +75,12 @@ public final class ArchiveRecords implements RecoveryArchive {
     @Override
     public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
         return call(() -> new Listing(highestRival(ownClaim), newestRecordAfter(have)));
+    }
+
+    /** The chain in the archive's newest record, if it has one. */
+    public static @Nullable Chain newestChain(ObjectStore archive) throws IOException {
+        Checkpoint record = new ArchiveRecords(archive, Runnable::run).newestRecordAfter(LogPosition.START);
+        return record == null ? null : StateEncoding.snapshot(record.state()).chain();
     }
 
     private String put(String key, byte[] content) throws IOException {

@@ -11,6 +11,8 @@ import tipfleet.runtime.os.Units;
  * @param port the port of its URL; block bytes leave from two above it
  */
 public record FeedSettings(String id, Path data, int port, Seats coordinators, long maxRequestBytes) {
+    private static final long USUAL_LIMIT = 256_000_000;
+
     /** Block files are encoded in one array, and can be larger than their requests. */
     private static final long LARGEST_LIMIT = 1_000_000_000;
 
@@ -23,16 +25,19 @@ public record FeedSettings(String id, Path data, int port, Seats coordinators, l
         }
     }
 
+    public static long defaultMaxRequestBytes(long heapBytes) {
+        return Math.min(USUAL_LIMIT, heapBytes / HEAP_BYTES_PER_REQUEST_BYTE);
+    }
+
     /** Refuses to start a feed that one large block could run out of memory. */
     public void requireHeap(long heapBytes) {
         long neededBytes = maxRequestBytes * HEAP_BYTES_PER_REQUEST_BYTE;
         if (heapBytes < neededBytes) {
-            throw new SetupException("--max-request %s needs a heap of %s, not %s: lower it, or raise -Xmx in %s"
+            throw new SetupException("--max-request %s needs a heap of %s, not %s: lower it, or raise -Xmx in JAVA_OPTS"
                     .formatted(
                             Units.formatBytes(maxRequestBytes),
                             Units.formatBytes(neededBytes),
-                            Units.formatBytes(heapBytes),
-                            "etc/jvm/feed.options"));
+                            Units.formatBytes(heapBytes)));
         }
     }
 }

@@ -1,6 +1,7 @@
 package tipfleet.runtime.net;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,9 +19,17 @@ import tipfleet.runtime.os.SetupException;
 public final class FleetIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(FleetIdentity.class);
 
+    private static final Duration RETRY = Duration.ofMillis(250);
+
     private final CompletableFuture<FleetId> id = new CompletableFuture<>();
     private final List<DataDirectory> folders = new CopyOnWriteArrayList<>();
     private volatile boolean coordinator;
+    private volatile boolean needsProof;
+
+    /** Finds the fleet's id some other way than from a coordinator, or says by its failure what it waits for. */
+    public interface Search {
+        FleetId find() throws IOException;
+    }
 
     public @Nullable FleetId id() {
         return id.getNow(null);
@@ -34,6 +43,32 @@ public final class FleetIdentity {
     /** Whether a folder that 0.4.0 wrote still waits for an id. */
     public boolean isUpgrading() {
         return folders.stream().anyMatch(DataDirectory::predatesFleetIds);
+    }
+
+    /** With a folder of 0.4.0, this process links to nobody until a {@link Search} has found its fleet. */
+    public void holdBackWhileUpgrading() {
+        needsProof = true;
+    }
+
+    /** After that delay, searches until the id is known, by that search or in any other way. */
+    public void findInBackground(Duration delay, Search search) {
+        Thread.ofVirtual().name("fleet-id").start(() -> {
+            try {
+                Thread.sleep(delay);
+                for (String last = ""; id() == null; Thread.sleep(RETRY)) {
+                    try {
+                        adopt(search.find());
+                    } catch (IOException | SetupException e) {
+                        if (!last.equals(e.getMessage())) {
+                            LOG.warn("this node has joined no fleet yet: {}", e.getMessage());
+                        }
+                        last = String.valueOf(e.getMessage());
+                    }
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
     }
 
     /** Joins that fleet, unless this process has one. It labels the folders first, so it waits for the disk. */
@@ -50,6 +85,10 @@ public final class FleetIdentity {
         } catch (IOException e) {
             LOG.warn("cannot label the data folder with the fleet's id, and will try again: {}", e.toString());
         }
+    }
+
+    boolean isHeldBack() {
+        return needsProof && isUpgrading();
     }
 
     boolean isCoordinator() {

@@ -175,7 +175,7 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                     .orElse(null);
             if (secret == null) {
                 refuse(context, Unpooled.buffer().writeByte(WRONG_SECRET).writeZero(REPLY_BYTES - 1 + PROOF_BYTES));
-            } else if (theirs != ours) {
+            } else if (theirs != ours || network.fleet().isHeldBack()) {
                 if (theirs != NO_FLEET && ours != NO_FLEET && STRAYS.allows()) {
                     LOG.warn(
                             "keeping out {}, which belongs to fleet {}; this is fleet {}",
@@ -226,7 +226,10 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (!greeted && in.readableBytes() >= Integer.BYTES + NONCE_BYTES) {
+            if (network.fleet().isHeldBack()) {
+                in.skipBytes(in.readableBytes());
+                context.close();
+            } else if (!greeted && in.readableBytes() >= Integer.BYTES + NONCE_BYTES) {
                 greet(context, in);
             } else if (greeted && in.readableBytes() >= REPLY_BYTES + PROOF_BYTES) {
                 ByteBuffer reply = ByteBuffer.wrap(noted(take(in, REPLY_BYTES)));

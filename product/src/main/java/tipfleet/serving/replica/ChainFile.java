@@ -18,6 +18,8 @@ import tipfleet.storage.store.BlockStore;
  * It is written in the background, while the newest block is being fetched. A damaged file counts as none.
  */
 final class ChainFile implements AutoCloseable {
+    static final String NAME = "chain";
+
     private static final String FORMAT = "tipfleet chain, version 2";
     private static final Codec<StampedChain> CODEC = new Codec<>(StampedChain.class);
 
@@ -35,13 +37,18 @@ final class ChainFile implements AutoCloseable {
         this.file = new VersionedFile(path, FORMAT);
         this.store = store;
         this.onStored = onStored;
-        stored = file.<StampedChain>read(Map.of(
+        stored = read(path);
+        writer = new BackgroundWriter<>("chain-file", this::write);
+    }
+
+    static StampedChain read(Path path) throws IOException {
+        return new VersionedFile(path, FORMAT)
+                .<StampedChain>read(Map.of(
                         FORMAT,
                         CODEC::decode,
                         FORMAT_1,
                         bytes -> new StampedChain(0, new Codec<>(Chain.class).decode(bytes))))
                 .orElse(StampedChain.EMPTY);
-        writer = new BackgroundWriter<>("chain-file", this::write);
     }
 
     Chain stored() {

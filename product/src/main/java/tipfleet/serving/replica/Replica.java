@@ -77,7 +77,7 @@ public final class Replica implements AutoCloseable {
         UpkeepThreads upkeep = parts.add(new UpkeepThreads(settings.id(), membership.tasks(store)));
         HistoryMetrics.register(metrics, store, upkeep);
         chainFile = parts.add(
-                new ChainFile(data.resolve("chain"), store, () -> importing.thenAccept(Importer::chainStored)));
+                new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
         this.warmUp = warmUp;
 

@@ -1,0 +1,81 @@
+package tipfleet.lab.promises;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code scripts/install} under a scratch root. The programs that manage users and services are stand-ins. */
+class InstallIT {
+    private static final Map<String, String> STAND_INS = Map.of(
+            "id", "exit 0",
+            "systemctl", "echo \"systemctl $*\"",
+            "runuser", "shift 3; exec \"$@\"",
+            "install", "words=$*; exec /usr/bin/install ${words/-o tipfleet -g tipfleet/}");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void nodeIsRestartedForNewSettingsAndNotForNewCredentials() throws Exception {
+        Path installed = folder.resolve("root/etc/tipfleet/coordinator");
+        Path settings = folder.resolve("cluster/hosts/coordinator-0/coordinator.conf");
+        init("feed.example");
+
+        assertThat(install("--create")).contains("Created", "systemctl restart tipfleet@coordinator");
+        assertThat(installed.resolveSibling("coordinator.conf")).hasSameTextualContentAs(settings);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(installed.resolve("host.p12"))))
+                .isEqualTo("rw-------");
+
+        Launcher.run("credentials", "rotate", "--dir", folder.resolve("cluster"));
+        assertThat(install()).contains("systemctl start tipfleet@coordinator");
+        assertThat(Files.readAllLines(installed.resolve("secret"))).hasSize(2);
+
+        Files.writeString(settings, "fork-window=32\n", APPEND);
+        init("another-feed.example");
+        assertThat(install()).contains("systemctl restart tipfleet@coordinator");
+        assertThat(installed.resolve("coordinator.conf")).content().contains("fork-window=32");
+        assertThat(installed.resolve("revoked"))
+                .as("the first feed's certificate")
+                .isNotEmptyFile();
+    }
+
+    private void init(String feed) throws Exception {
+        Launcher.Result made = Launcher.run(
+                "init",
+                "--dir",
+                folder.resolve("cluster"),
+                "--coordinators",
+                "c0.example",
+                "--feeds",
+                feed,
+                "--archive",
+                folder.resolve("archive"));
+        assertThat(made.status()).as(made.err()).isZero();
+    }
+
+    private String install(String... options) throws IOException, InterruptedException {
+        Path programs = Files.createDirectories(folder.resolve("bin"));
+        for (Map.Entry<String, String> program : STAND_INS.entrySet()) {
+            Path file = Files.writeString(programs.resolve(program.getKey()), "#!/bin/bash\n" + program.getValue());
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
+        }
+        List<String> words = new ArrayList<>(List.of("scripts/install", folder + "/cluster/hosts/coordinator-0"));
+        words.addAll(List.of(options));
+        ProcessBuilder command = new ProcessBuilder(words);
+        command.environment().put("PATH", programs + ":" + System.getenv("PATH"));
+        command.environment().put("DESTDIR", folder.resolve("root").toString());
+        command.environment().put("TIPFLEET_DATA", folder.resolve("data").toString());
+        Launcher.Result result = Launcher.run(command);
+        assertThat(result.status()).as(result.err()).isZero();
+        return result.out();
+    }
+}
