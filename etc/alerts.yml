@@ -80,18 +80,41 @@ groups:
           summary: "{{ $labels.instance }} retains {{ $value | humanize }}B of blocks that are not final."
 
       - alert: TipfleetDiskFilling
-        expr: predict_linear(tipfleet_disk_free_bytes[1h], 24 * 3600) < 0
+        # A replica fills its budget and stops there.
+        expr: predict_linear(tipfleet_disk_free_bytes[1h], 24 * 3600) < 0 unless tipfleet_disk_budget_bytes
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: The disk of {{ $labels.instance }} will be full within a day.
 
       - alert: TipfleetDiskLow
-        expr: tipfleet_disk_free_bytes < 5e9
+        # For a replica, it means that something else has taken the room that its budget counts on.
+        expr: (tipfleet_disk_free_bytes < 5e9 unless tipfleet_disk_budget_bytes) or tipfleet_disk_free_bytes < 4e8
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize }}B of disk left."
+
+      - alert: TipfleetHistoryNotSealed
+        # The usual share is a quarter. With full-size blocks on 8 GiB, the tip stops about five minutes after this fires.
+        expr: max(tipfleet_history_unsealed_bytes / tipfleet_disk_budget_bytes) > 0.5
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Blocks that the archive lacks take {{ $value | humanizePercentage }} of a replica's disk budget."
+
+      - alert: TipfleetHistoryTrouble
+        expr: count(tipfleet_history_trouble == 1) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas cannot seal, merge or download history; their logs say why."
+
+      - alert: TipfleetArchiveDamaged
+        expr: sum(increase(tipfleet_history_archive_lost_total[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The archive has a damaged or missing object that no replica could replace; a replica's log names it.
 
       - alert: TipfleetReplicaTrouble
         expr: tipfleet_replica_import_trouble == 1 or tipfleet_replica_damaged_blocks > 0

@@ -76,3 +76,20 @@ tests:
           - {labels: '{alertname="TipfleetForkTooDeep"}', value: 1}
           - {labels: '{alertname="TipfleetNotFollowing"}', value: 1}
           - {labels: '{alertname="TipfleetRefusing",reason="overloaded"}', value: 1}
+
+  - name: the archive is away and damaged, under replicas whose small disks are as full as they should be
+    interval: 5s
+    input_series:
+      - {series: 'tipfleet_coordinator_is_leader{instance="c0"}', values: 1x480}
+      - {series: 'tipfleet_disk_budget_bytes{instance="r1"}', values: 7.5e9x480}
+      - {series: 'tipfleet_disk_free_bytes{instance="r1"}', values: 5e9-8e6x480}
+      - {series: 'tipfleet_history_unsealed_bytes{instance="r1"}', values: 2e9+1e7x480}
+      - {series: 'tipfleet_history_trouble{instance="r1"}', values: 1x480}
+      - {series: 'tipfleet_history_archive_lost_total{instance="r1"}', values: 0x100 1x380}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TipfleetHistoryNotSealed"}', value: 1}
+          - {labels: '{alertname="TipfleetHistoryTrouble"}', value: 1}
+          - {labels: '{alertname="TipfleetArchiveDamaged"}', value: 1}

@@ -322,7 +322,7 @@ public record Chain(
                 settled.add(new Settled(count++, entry.block(), !onBranch));
             }
         }
-        // An entry that no replica has stored is nowhere else, and a restart of them all would lose it.
+        // An entry that is not sealed in the archive would be lost if every replica were wiped.
         int kept = Math.min(settled.size(), Math.clamp(count - applied, RECENT_SETTLED, MAX_RECENT_SETTLED));
         List<Settled> recent = settled.subList(settled.size() - kept, settled.size());
         Tip moved = new Tip(epoch() + 1, next.block(), finalHeight, next.finality());

@@ -17,7 +17,7 @@ public sealed interface ChainEvent {
     /**
      * The tip has moved to this block.
      *
-     * @param applied how many entries of the settled log every holder of the block has stored
+     * @param applied how many entries of the settled log every holder of the block knows to be sealed
      */
     record TipMoved(Hash block, long finalHeight, long applied) implements ChainEvent {}
 }

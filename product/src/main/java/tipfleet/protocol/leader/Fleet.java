@@ -142,7 +142,7 @@ final class Fleet {
         return nextSweepAt;
     }
 
-    /** How many entries of the settled log every live holder of this successor has stored. */
+    /** How many entries of the settled log every live holder of this successor knows to be sealed. */
     long appliedByHoldersOf(Registered block) {
         long applied = Long.MAX_VALUE;
         for (Member member : members.values()) {

@@ -11,7 +11,7 @@ import java.util.List;
  * @param newest the order of the newest held block on that chain's head branch, or 0
  * @param orders the held blocks on any branch that are no older than that chain's tip
  * @param complete whether it also has every abandoned block that was ever served
- * @param applied how many entries of the settled log it has stored
+ * @param applied how many entries of the settled log it knows to be sealed in the archive
  */
 public record Holdings(long lastFork, long newest, List<Long> orders, boolean complete, long applied) {
     public Holdings {

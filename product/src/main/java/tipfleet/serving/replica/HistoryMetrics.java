@@ -21,6 +21,16 @@ final class HistoryMetrics {
         counter(registry, "uploaded_bytes", "Runs and blocks sent to the archive.", counters.uploadedBytes);
         counter(registry, "downloaded_bytes", "Runs and blocks copied from the archive.", counters.downloadedBytes);
         counter(registry, "scrubbed_bytes", "Stored bytes that were checked for damage.", counters.scrubbedBytes);
+        counter(
+                registry,
+                "archive_mended",
+                "Bad objects in the archive that were uploaded again.",
+                counters.archiveMended);
+        counter(
+                registry,
+                "archive_lost",
+                "Bad objects in the archive of which this replica had no copy.",
+                counters.archiveLost);
         counter(registry, "collected_objects", "Replaced parts deleted from the archive.", counters.collectedObjects);
         Metrics.counter(
                 registry,

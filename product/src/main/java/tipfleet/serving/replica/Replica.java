@@ -26,6 +26,7 @@ import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
+import tipfleet.serving.answer.SnapshotSource;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.storage.archive.Archive;
@@ -47,6 +48,7 @@ public final class Replica implements AutoCloseable {
     private final Relay relay;
     private final Importer importer;
     private final SessionHost session;
+    private final SnapshotSource source;
     private final QueryServer queries;
     private final ProgressReport report;
     private final WarmUp warmUp;
@@ -98,12 +100,13 @@ public final class Replica implements AutoCloseable {
         TipPolls polls = parts.add(TipPolls.ofReplica(network, control, settings.coordinators()));
         session =
                 new SessionHost(settings.id(), addresses, chainFile.storedCopy(), control, polls, store, new Wiring());
+        source = QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT);
         queries = QueryPort.start(
                 settings.id(),
                 new Endpoint(network.listenAddress(settings.port()).getHostString(), settings.port()),
                 QueryLimits.DEFAULT.withIdleTimeout(settings.idleTimeout()),
                 network,
-                QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT),
+                source,
                 loops.queries());
         peerApi.start();
         if (warmUp.isWorthWaitingFor()) {
@@ -145,8 +148,12 @@ public final class Replica implements AutoCloseable {
         // A fleet with no tip has nobody to take this replica's requests meanwhile, so it is joined at once.
         Chain chain = progress.chain();
         joined |= !warmUp.isWorthWaitingFor() || (chain.version() > 0 && chain.tip() == null);
-        session.report(
-                joined || chain.version() == 0 ? progress.holdings() : null, report.update(progress), describe());
+        String status = report.update(progress);
+        if (source.isHung()) {
+            session.report(null, "a read from its disk has hung", describe());
+        } else {
+            session.report(joined || chain.version() == 0 ? progress.holdings() : null, status, describe());
+        }
     }
 
     private NodeReport describe() {

@@ -23,19 +23,27 @@ public final class Duties {
 
     private final String self;
     private final Owners owners;
-    private final List<String> active;
+
     private final int[] ranks = new int[Shards.COUNT];
     private final int[] turns = new int[Shards.COUNT];
     private final Set<String> isActive;
     private final int place;
 
+    /** For each place in the sorted list of replicas, how many active ones come before it. */
+    private final int[] activeBefore;
+
     /** Only the {@code active} replicas, which keep up with the tip, are waited for or asked. */
     public Duties(String self, Owners owners, List<String> active) {
         this.self = self;
         this.owners = owners;
-        this.active = List.copyOf(active);
+
         isActive = Set.copyOf(active);
-        place = active.indexOf(self);
+        List<String> ring = owners.replicas();
+        place = isActive.contains(self) ? ring.indexOf(self) : -1;
+        activeBefore = new int[ring.size() + 1];
+        for (int i = 0; i < ring.size(); i++) {
+            activeBefore[i + 1] = activeBefore[i] + (isActive.contains(ring.get(i)) ? 1 : 0);
+        }
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             List<String> ranked = owners.of(shard);
             int rank = ranked.indexOf(self);
@@ -61,9 +69,19 @@ public final class Duties {
         return owners.isShared();
     }
 
-    /** This replica's turn at the job with that number. Successive numbers go round the fleet. */
+    int fleetSize() {
+        return owners.replicas().size();
+    }
+
+    /**
+     * This replica's turn at the job with that number, which picks a place in the ring of all replicas. Turns are counted from there
+     * among the active ones, so benching a replica moves only its own jobs.
+     */
     public int turn(long job) {
-        return place < 0 ? active.size() : Math.floorMod(place - job, active.size());
+        int active = activeBefore[fleetSize()];
+        return place < 0
+                ? active
+                : Math.floorMod(activeBefore[place] - activeBefore[Math.floorMod(job, fleetSize())], active);
     }
 
     /** Its turn at uploading a part, or {@link #NEVER}. */

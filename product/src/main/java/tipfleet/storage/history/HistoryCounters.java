@@ -12,4 +12,9 @@ public final class HistoryCounters {
     public final LongAdder downloadedBytes = new LongAdder();
     public final LongAdder scrubbedBytes = new LongAdder();
     public final LongAdder collectedObjects = new LongAdder();
+
+    /** Objects in the archive that a scrub found damaged or missing, and could or could not replace. */
+    public final LongAdder archiveMended = new LongAdder();
+
+    public final LongAdder archiveLost = new LongAdder();
 }

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.Checksum;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartWriter;
@@ -99,6 +100,19 @@ final class PartFiles {
             counters.downloadedBytes.add(Files.size(draft.path));
             draft.keep();
             return part;
+        }
+    }
+
+    /** Throws if the archive does not answer. */
+    boolean isSoundInArchive(Part part, Shards shards) throws IOException {
+        if (!archived.has(part)) {
+            return false;
+        }
+        try (Draft draft = new Draft(part)) {
+            archived.download(part, shards, draft.path, draft.room::growTo);
+            return true;
+        } catch (DamagedFileException e) {
+            return false;
         }
     }
 

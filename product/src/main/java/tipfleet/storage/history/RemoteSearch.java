@@ -1,5 +1,7 @@
 package tipfleet.storage.history;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,10 +34,22 @@ final class RemoteSearch {
     /** Filters spare most of them any further read. */
     private static final int RUNS_AT_ONCE = 16;
 
+    private static final int CACHE_BYTES = 8 << 20;
+
     private final LocalRuns local;
     private final ArchivedRuns archived;
     private final PeerSearch peers;
     private final HistoryCounters counters;
+
+    /** Answers never change, so a hot old key costs its owner one call from each replica for each segment. */
+    private final Cache<Search, List<RunEntry>> recent = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHE_BYTES)
+            .weigher((Search _, List<RunEntry> found) -> 256
+                    + found.stream()
+                            .mapToInt(entry -> 64 + entry.value().length())
+                            .sum())
+            .build();
 
     RemoteSearch(LocalRuns local, ArchivedRuns archived, PeerSearch peers, HistoryCounters counters) {
         this.local = local;
@@ -46,6 +60,15 @@ final class RemoteSearch {
 
     /** Throws {@link NotCoveredException} unless this thread may wait. */
     List<RunEntry> finish(Search search, Findings start, Catalog catalog, Duties duties) {
+        List<RunEntry> found = recent.getIfPresent(search);
+        if (found == null) {
+            found = race(search, start, catalog, duties);
+            recent.put(search, found);
+        }
+        return found;
+    }
+
+    private List<RunEntry> race(Search search, Findings start, Catalog catalog, Duties duties) {
         long deadlineNanos = SlowReads.deadlineNanos();
         List<String> holders = duties.holders(search.kind(), search.key().point());
         BlockingQueue<CompletableFuture<Findings>> ended = new LinkedBlockingQueue<>();

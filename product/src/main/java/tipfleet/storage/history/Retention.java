@@ -15,7 +15,7 @@ import tipfleet.storage.run.SortedRun;
  * Decides what the cache holds. Everything has a <i>tier</i>, and the highest tiers go first, oldest first:
  *
  * <ol>
- *   <li>balances and recent block records, which every replica keeps;
+ *   <li>balances, which every replica keeps, and recent block records, which it never evicts;
  *   <li>sharded parts of which this replica is the first owner, then the second, and so on;
  *   <li>sealed block files;
  *   <li>spare parts: other owners', past states and very old block records.
@@ -28,6 +28,9 @@ final class Retention {
     /** Linux allows a process 65,530 mappings. */
     private static final int MOST_PARTS = 40_000;
 
+    /** Longer than a segment lasts. */
+    private static final int PATIENCES_REMEMBERED = 9;
+
     private static final long BLOCK_RECORD_BYTES = 400;
     private static final int BLOCK_RECORDS_BUDGET_SHARE = 8;
 
@@ -39,13 +42,21 @@ final class Retention {
     private final SealedBlocks blocks;
     private final Supplier<Catalog> catalog;
     private final Supplier<Duties> duties;
+    private final HistoryTiming timing;
+
+    /** The lowest limit of the cache lately, and when that was seen. */
+    private volatile long lowestLimit = Long.MAX_VALUE;
+
+    private long lowestNanos;
 
     Retention(
             LocalRuns local,
             DiskBudget budget,
             SealedBlocks blocks,
             Supplier<Catalog> catalog,
-            Supplier<Duties> duties) {
+            Supplier<Duties> duties,
+            HistoryTiming timing) {
+        this.timing = timing;
         this.local = local;
         this.budget = budget;
         this.blocks = blocks;
@@ -92,21 +103,29 @@ final class Retention {
         return better.size() >= MOST_PARTS / 10 * 9 ? 0 : limit - taken;
     }
 
-    /** Downloads stop short of the limit, which wavers, or they would be evicted and fetched over and over. */
+    /** The limit falls as the window grows. Downloads keep under its lowest, or each segment would evict them again. */
     long refillLimit() {
-        return budget.cacheLimitBytes() / 20 * 19;
+        return Math.min(lowestLimit, budget.cacheLimitBytes()) / 20 * 19;
     }
 
     /** Evicts until the cache is within its limit. */
     synchronized void trim() throws IOException {
         local.deleteDamaged();
         long limit = budget.cacheLimitBytes();
+        long now = timing.clock().getAsLong();
+        if (limit <= lowestLimit
+                || now - lowestNanos > PATIENCES_REMEMBERED * timing.patience().toNanos()) {
+            lowestLimit = limit;
+            lowestNanos = now;
+        }
         if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
             return;
         }
         record Ranked(LocalPart held, int tier) {}
         List<Ranked> worstFirst = local.parts().stream()
                 .map(held -> new Ranked(held, tier(held.part())))
+                // Evicting a block file takes its record, and must work while the archive is away.
+                .filter(each -> each.tier() == SPARE || each.held().part().run().kind() != RunKind.BLOCKS)
                 .sorted(Comparator.comparingInt((Ranked each) -> -each.tier())
                         .thenComparingLong(each -> each.held().part().run().last()))
                 .toList();

@@ -60,10 +60,9 @@ final class RunMerger {
         IOException failure = null;
         for (SealingJob job : jobs.values()) {
             try {
-                if (job.build(duties)) {
+                if (job.build(duties) || job.await(LONGEST_POLL_NANOS)) {
                     return TaskStep.WORKED;
                 }
-                job.await(LONGEST_POLL_NANOS);
             } catch (ArchiveAwayException | DamagedFileException e) {
                 failure = e;
             }

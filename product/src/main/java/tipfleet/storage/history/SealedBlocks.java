@@ -1,9 +1,16 @@
 package tipfleet.storage.history;
 
 import java.io.IOException;
+import tipfleet.protocol.chain.BlockInfo;
 
 /** The files of sealed blocks that are still on this disk. They share the cache's room with the runs. */
 public interface SealedBlocks {
     /** Deletes the oldest, until at least so many bytes are freed or none is left. */
     void evict(long bytes) throws IOException;
+
+    /** The final block at a sealed height, whether or not its file is here. */
+    BlockInfo at(long height) throws IOException;
+
+    /** Reads the archive's copy of a sealed block, and replaces a bad one with this disk's. */
+    CopyHealth checkArchived(BlockInfo block) throws IOException;
 }

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import tipfleet.storage.run.SortedRun;
  *
  * <ol>
  *   <li>It builds the parts that it keeps, and uploads those at which it has the first turn.
- *   <li>When its later turn at a part comes, it uploads that part if the archive still lacks it.
+ *   <li>When its turn at any other part comes, it uploads that part if the archive still lacks it, building it if need be.
  *   <li>When its turn at the whole job comes, it lists the archive, and publishes a catalog if all parts are there. If
  *       the listing has not changed for long, every owner of what is missing must be stuck, and it builds some itself.
  * </ol>
@@ -33,7 +34,7 @@ import tipfleet.storage.run.SortedRun;
  */
 final class SealingJob {
     private static final long SOONEST_NANOS = 20_000_000;
-    private static final long PROMPT_LISTING_NANOS = 1_000_000_000;
+
     private static final int PATIENCES_BEFORE_HELPING = 3;
     private static final int PARTS_HELPED_AT_ONCE = 16;
 
@@ -53,9 +54,11 @@ final class SealingJob {
     private final Tools tools;
     private final Set<Part> built = new HashSet<>();
     private final Set<Part> uploaded = new HashSet<>();
+    private final Map<SizedRun, SizedRun> complete = new HashMap<>();
     private final Deque<Part> toBuild = new ArrayDeque<>();
     private Duties duties = Duties.UNKNOWN;
     private long buildNanos;
+    private boolean waiting;
     private long waitingSinceNanos;
     private long listedNanos;
     private long progressNanos;
@@ -73,7 +76,6 @@ final class SealingJob {
         this.source = source;
         this.sealed = sealed;
         this.tools = tools;
-        restartWait();
     }
 
     List<SizedRun> runs() {
@@ -110,29 +112,45 @@ final class SealingJob {
             });
         } finally {
             buildNanos += now() - startNanos;
-            restartWait();
+            waiting = false;
         }
         return true;
     }
 
-    /** Does what has become due while the runs are not sealed, and looks whether they are. */
-    void await(long longestPollNanos) throws IOException {
+    /**
+     * Does a little of what has become due while the runs are not sealed, and looks whether they are.
+     *
+     * @return whether it supplied parts, so that more may be due at once
+     */
+    boolean await(long longestPollNanos) throws IOException {
         try {
+            if (!waiting) {
+                waiting = true;
+                waitingSinceNanos = now();
+                listedNanos = waitingSinceNanos;
+                missingCount = -1;
+            }
             long waited = now() - waitingSinceNanos;
-            supply(parts().filter(part -> !uploaded.contains(part) && isDue(duties.turn(part), waited))
-                    .toList());
+            List<Part> due = parts().filter(part -> !uploaded.contains(part) && isDue(duties.turn(part), waited))
+                    .limit(source.batchSize())
+                    .toList();
+            supply(due);
+            if (!due.isEmpty()) {
+                return true;
+            }
+            long poll = Math.clamp(Math.max(waited, buildNanos) / 4, SOONEST_NANOS, longestPollNanos);
             int turn = duties.turn(runs.getFirst().run().mark());
-            long poll = Math.clamp(waited / 4, SOONEST_NANOS, longestPollNanos);
-            long pause = turn == 0 ? Math.max(poll / 2, Math.min(poll, PROMPT_LISTING_NANOS)) : turn * patienceNanos();
-            if (now() - listedNanos >= pause || (turn == 0 && missingCount < 0)) {
+            if (now() - listedNanos >= (turn == 0 ? poll / 2 : turn * patienceNanos())
+                    || (turn == 0 && missingCount < 0)) {
                 sealIfComplete();
             }
             if (!isSealed()) {
                 tools.catalogs().refresh(now(), poll);
             }
+            return false;
         } catch (ArchiveAwayException e) {
             // The others have had no chance either, so nobody's turn comes closer.
-            restartWait();
+            waiting = false;
             throw e;
         }
     }
@@ -140,8 +158,8 @@ final class SealingJob {
     private boolean shouldBuild(Part part) {
         return !built.contains(part)
                 && !tools.local().has(part)
-                && (duties.turn(part) == 0
-                        || (tools.retention().tier(part) != Retention.SPARE && source.isAtHand(part)));
+                && tools.retention().tier(part) != Retention.SPARE
+                && source.isAtHand(part);
     }
 
     private boolean isDue(int turn, long waitedNanos) {
@@ -167,6 +185,7 @@ final class SealingJob {
             source.build(ofOneRun, draft -> {
                 draft.upload();
                 uploaded.add(draft.part());
+                draft.keep();
             });
         }
     }
@@ -174,19 +193,28 @@ final class SealingJob {
     private void sealIfComplete() throws IOException {
         listedNanos = now();
         source.archiveTargets();
-        List<SizedRun> measured = new ArrayList<>();
+
         List<Part> missing = new ArrayList<>();
-        for (SizedRun planned : runs) {
+        for (SizedRun planned :
+                runs.stream().filter(each -> !complete.containsKey(each)).toList()) {
             Map<Integer, Long> sizes = tools.archived().list(planned.run());
             planned.run()
                     .parts()
                     .filter(part -> !sizes.containsKey(part.index()))
                     .forEach(missing::add);
-            measured.add(planned.withBytes(
-                    sizes.values().stream().mapToLong(Long::longValue).sum()));
+            if (sizes.size() == planned.run().partCount()) {
+                complete.put(
+                        planned,
+                        planned.withBytes(sizes.values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum()));
+            }
         }
         if (missing.isEmpty()) {
-            tools.catalogs().publish(sealed.apply(measured));
+            tools.catalogs()
+                    .publish(sealed.apply(runs.stream()
+                            .map(each -> complete.getOrDefault(each, each))
+                            .toList()));
         } else if (missing.size() != missingCount) {
             missingCount = missing.size();
             progressNanos = now();
@@ -220,12 +248,6 @@ final class SealingJob {
 
     private Stream<Part> parts() {
         return runs.stream().flatMap(each -> each.run().parts());
-    }
-
-    private void restartWait() {
-        waitingSinceNanos = now();
-        listedNanos = waitingSinceNanos;
-        missingCount = -1;
     }
 
     private long now() {

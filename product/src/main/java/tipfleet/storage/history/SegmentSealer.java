@@ -64,11 +64,8 @@ final class SegmentSealer {
         boolean urgent = budget.cacheLimitBytes() == 0
                 || policy.firstSegment(window.subList(segment.entries().size(), window.size())) != null;
         pace.setShare(tools.timing().paced() && !urgent ? CORE_SHARE : 1);
-        if (job.build(duties)) {
+        if (job.build(duties) || (!job.isSealed() && job.await(LONGEST_POLL_NANOS))) {
             return TaskStep.WORKED;
-        }
-        if (!job.isSealed()) {
-            job.await(LONGEST_POLL_NANOS);
         }
         return job.isSealed() ? TaskStep.IDLE : TaskStep.WAITING;
     }

@@ -46,6 +46,7 @@ public final class SharedHistory implements AutoCloseable {
     private final RunMerger merger;
     private final Refiller refiller;
     private final ArchiveCollector collector;
+    private final ArchiveScrubber scrubber;
     private Iterator<LocalPart> unscrubbed = Collections.emptyIterator();
     private volatile Duties duties = Duties.UNKNOWN;
 
@@ -63,13 +64,14 @@ public final class SharedHistory implements AutoCloseable {
         ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads);
         catalogs = new ArchivedCatalogs(archive);
         catalogs.learn(catalog.get());
-        retention = new Retention(local, host.budget(), host.sealed(), catalog, this::duties);
+        retention = new Retention(local, host.budget(), host.sealed(), catalog, this::duties, timing);
         PartFiles files = new PartFiles(host.staging(), host.budget(), local, archived, retention, counters);
         SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, timing);
         remote = new RemoteSearch(local, archived, peers, counters);
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog);
         refiller = new Refiller(tools, merger);
+        scrubber = new ArchiveScrubber(tools, host.sealed(), counters, catalog, this::duties);
         collector = new ArchiveCollector(archive, catalogs, timing, counters);
     }
 
@@ -123,8 +125,10 @@ public final class SharedHistory implements AutoCloseable {
         return duties.areKnown() ? refiller.step(catalog.get(), duties) : TaskStep.IDLE;
     }
 
+    /** Deletes replaced runs from the archive, and checks what stays there. */
     public TaskStep collect() throws IOException {
-        return collector.step(duties);
+        TaskStep step = collector.step(duties);
+        return step == TaskStep.IDLE ? scrubber.step() : step;
     }
 
     /** Whether {@link #refill} has balances or block records left to fetch. Only its thread may ask. */

@@ -1,10 +1,14 @@
 package tipfleet.storage.store;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.history.HistoryUnavailableException;
@@ -23,13 +27,54 @@ final class ArchivedBlockBytes implements ByteSource {
     }
 
     private final BlockInfo block;
-    private final ArchivedBlocks archive;
-    private final LongAdder reads;
+    private final Reads reads;
     private volatile @Nullable Span last;
 
-    ArchivedBlockBytes(BlockInfo block, ArchivedBlocks archive, LongAdder reads) {
+    /** The archive's blocks for all queries, with the short ranges that were read lately. */
+    static final class Reads {
+        private static final int CACHED_RANGES = 1024;
+
+        private record Range(Hash block, long position, int length) {}
+
+        private final ArchivedBlocks archive;
+        private final LongAdder count;
+
+        /** Entries expire, since the archive may have given damaged bytes that a scrub then mends. */
+        private final Cache<Range, byte[]> recent = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumSize(CACHED_RANGES)
+                .expireAfterWrite(Duration.ofMinutes(1))
+                .build();
+
+        Reads(ArchivedBlocks archive, LongAdder count) {
+            this.archive = archive;
+            this.count = count;
+        }
+
+        ArchivedBlockBytes of(BlockInfo block) {
+            return new ArchivedBlockBytes(block, this);
+        }
+
+        private CompletableFuture<byte[]> start(BlockInfo block, long position, int length) {
+            Range range = new Range(block.hash(), position, length);
+            byte[] cached = recent.getIfPresent(range);
+            if (cached != null) {
+                return CompletableFuture.completedFuture(cached);
+            }
+            ByteSource source = archive.source(block, SlowReads.timeLeft());
+            count.increment();
+            return Parallel.start(new byte[length], bytes -> {
+                source.read(position, bytes);
+                if (length <= LEAST_READ_BYTES) {
+                    recent.put(range, bytes);
+                }
+                return bytes;
+            });
+        }
+    }
+
+    private ArchivedBlockBytes(BlockInfo block, Reads reads) {
         this.block = block;
-        this.archive = archive;
         this.reads = reads;
     }
 
@@ -56,11 +101,6 @@ final class ArchivedBlockBytes implements ByteSource {
 
     private Span fetch(long position, int wanted) {
         int length = Math.clamp(block.sizeBytes() - position, 0, wanted);
-        ByteSource source = archive.source(block, SlowReads.timeLeft());
-        reads.increment();
-        return new Span(position, length, Parallel.start(new byte[length], bytes -> {
-            source.read(position, bytes);
-            return bytes;
-        }));
+        return new Span(position, length, reads.start(block, position, length));
     }
 }

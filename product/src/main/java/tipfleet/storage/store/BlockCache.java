@@ -8,6 +8,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.history.CopyHealth;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.Parallel;
@@ -25,9 +26,16 @@ final class BlockCache implements SealedBlocks {
     private final SealedFile sealed;
     private final BlockFiles files;
     private final Staging staging;
+    private final BlockUploader uploader;
     private final LongFunction<BlockInfo> finalBlock;
 
-    BlockCache(SealedFile sealed, BlockFiles files, Staging staging, LongFunction<BlockInfo> finalBlock) {
+    BlockCache(
+            SealedFile sealed,
+            BlockFiles files,
+            Staging staging,
+            BlockUploader uploader,
+            LongFunction<BlockInfo> finalBlock) {
+        this.uploader = uploader;
         this.sealed = sealed;
         this.files = files;
         this.staging = staging;
@@ -41,7 +49,7 @@ final class BlockCache implements SealedBlocks {
             try {
                 while (!sealed.get().cached().isEmpty()
                         && before.cachedBytes() - sealed.get().cachedBytes() < bytes) {
-                    BlockInfo oldest = lookUp(sealed.get().cached().getFirst().first());
+                    BlockInfo oldest = at(sealed.get().cached().getFirst().first());
                     sealed.set(sealed.get().minus(oldest));
                     files.delete(oldest.hash());
                 }
@@ -72,7 +80,7 @@ final class BlockCache implements SealedBlocks {
     BlockInfo atOrBelow(long height) throws IOException {
         for (SealedState.Heights range : sealed.get().cached().reversed()) {
             if (range.first() <= height) {
-                return lookUp(Math.min(height, range.last()));
+                return at(Math.min(height, range.last()));
             }
         }
         return null;
@@ -102,7 +110,7 @@ final class BlockCache implements SealedBlocks {
                         && blocks.size() < REFILL_BLOCKS
                         && bytes < Math.min(REFILL_BYTES, roomBytes);
                 height--) {
-            BlockInfo block = lookUp(height);
+            BlockInfo block = at(height);
             bytes += DiskBudget.onDisk(block.sizeBytes());
             if (bytes <= roomBytes) {
                 blocks.add(block);
@@ -111,7 +119,20 @@ final class BlockCache implements SealedBlocks {
         return blocks;
     }
 
-    private BlockInfo lookUp(long height) throws IOException {
+    @Override
+    public CopyHealth checkArchived(BlockInfo block) throws IOException {
+        if (staging.isSoundInArchive(block)) {
+            return CopyHealth.SOUND;
+        }
+        if (!files.isLocal(block)) {
+            return CopyHealth.LOST;
+        }
+        uploader.replace(block);
+        return CopyHealth.MENDED;
+    }
+
+    @Override
+    public BlockInfo at(long height) throws IOException {
         try {
             return SlowReads.allow(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> finalBlock.apply(height));
         } catch (HistoryUnavailableException e) {

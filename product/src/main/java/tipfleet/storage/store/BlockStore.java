@@ -68,14 +68,14 @@ public final class BlockStore implements AutoCloseable {
                 folder,
                 settings,
                 sealedFile,
-                block -> new ArchivedBlockBytes(block, archived, counters.archiveReads),
+                new ArchivedBlockBytes.Reads(archived, counters.archiveReads)::of,
                 onDamage));
         staging = new Staging(folder, budget, archived, counters);
         retired = new RetiredBlocks(folder, archived);
         settler = new Settler(folder, sealedFile, files, retired, budget);
         keeper = resources.add(settler.keeper());
         BlockUploader uploader = new BlockUploader(folder, files, archived, retired, settings.timing(), counters);
-        BlockCache cache = new BlockCache(sealedFile, files, staging, this::sealedBlock);
+        BlockCache cache = new BlockCache(sealedFile, files, staging, uploader, this::sealedBlock);
         SharedHistory.Host host = new SharedHistory.Host(
                 folder.runs(), folder.staging(), budget, () -> sealedFile.get().catalog(), uploader, cache);
         history =

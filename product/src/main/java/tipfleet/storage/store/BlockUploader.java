@@ -80,13 +80,18 @@ final class BlockUploader implements WindowBlocks {
     @Override
     public void archive(BlockInfo block) throws IOException {
         if (!archive.has(block, TIMEOUT)) {
-            try {
-                archive.replace(block, folder.block(block.hash()), TIMEOUT);
-                counters.uploadedBytes.add(block.sizeBytes());
-            } catch (DamagedFileException | NoSuchFileException e) {
-                files.noteFailure(block, e);
-                throw e;
-            }
+            replace(block);
+        }
+    }
+
+    /** Uploads the block, whatever the archive holds. */
+    void replace(BlockInfo block) throws IOException {
+        try {
+            archive.replace(block, folder.block(block.hash()), TIMEOUT);
+            counters.uploadedBytes.add(block.sizeBytes());
+        } catch (DamagedFileException | NoSuchFileException e) {
+            files.noteFailure(block, e);
+            throw e;
         }
     }
 

@@ -13,6 +13,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.HistoryCounters;
 
@@ -58,6 +59,18 @@ final class Staging {
             synchronized (this) {
                 Optional.ofNullable(reserved.remove(block)).ifPresent(DiskBudget.Reservation::close);
             }
+        }
+    }
+
+    /** Throws if the archive does not answer. */
+    boolean isSoundInArchive(BlockInfo block) throws IOException {
+        try (Download _ = download(block)) {
+            return true;
+        } catch (ArchiveAwayException e) {
+            if (e.getCause() instanceof DamagedFileException || !archive.has(block, DOWNLOAD_TIMEOUT)) {
+                return false;
+            }
+            throw e;
         }
     }
 

@@ -41,6 +41,11 @@ record ListLedger(List<Block> chain) {
 
     /** One check for each kind of question about each name, so that a caller can run them apart. */
     List<Runnable> checks(Snapshot snapshot, RandomBlocks names, Collection<Block> known, Random random) {
+        return checks(snapshot, names.transactionHashes, names.addresses, known, random);
+    }
+
+    List<Runnable> checks(
+            Snapshot snapshot, List<Hash> hashes, List<Address> addresses, Collection<Block> known, Random random) {
         List<StoredTransaction> all = newestFirst();
         List<Runnable> checks = new ArrayList<>();
         checks.add(() -> {
@@ -53,14 +58,14 @@ record ListLedger(List<Block> chain) {
             checks.add(() -> assertThat(snapshot.block(block.hash())).isEqualTo(onChain ? block.header() : null));
         }
         chain.forEach(block -> checks.add(() -> checkBlock(snapshot, block, random)));
-        for (Hash hash : names.transactionHashes) {
+        for (Hash hash : hashes) {
             checks.add(() -> assertThat(snapshot.transaction(hash))
                     .isEqualTo(all.stream()
                             .filter(each -> each.transaction().hash().equals(hash))
                             .findFirst()
                             .orElse(null)));
         }
-        for (Address address : names.addresses) {
+        for (Address address : addresses) {
             long height = random.nextLong(chain.getFirst().height(), tip().height() + 1);
             checks.add(() -> assertThat(snapshot.account(address)).isEqualTo(account(address, tip().height())));
             checks.add(() -> assertThat(snapshot.account(address, height)).isEqualTo(account(address, height)));

@@ -16,7 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.Archives;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
@@ -28,7 +32,10 @@ class SharedHistoryTest {
     private static final long ROOMY = 1L << 32;
 
     /** After a store's fixed overhead and scratch room, this leaves a fraction of the history. */
-    private static final long TIGHT = 6_200_000;
+    private static final long TIGHT = 7_200_000;
+
+    /** This leaves room for a short window, and none for a cache. */
+    private static final long BARE = 6_200_000;
 
     @TempDir
     Path folder;
@@ -67,7 +74,8 @@ class SharedHistoryTest {
     @Test
     void ownersAnswerForEachOtherWithoutTheArchive() throws IOException {
         RunPolicy aPartForEachSlot = new RunPolicy(8, 0, 8, 2048, 1000, 3);
-        try (StoreFleet fleet = new StoreFleet(folder, 1, 9, 12_000_000, aPartForEachSlot)) {
+        try (StoreFleet fleet = new StoreFleet(folder, 1, 9, ROOMY, aPartForEachSlot)) {
+            fleet.skippedTasks.add("refill");
             fleet.grow(10);
             for (int i = 0; i < 3; i++) {
                 fleet.round();
@@ -130,7 +138,7 @@ class SharedHistoryTest {
 
     @Test
     void withTheArchiveAwayTheDisksFillAndThenTheFleetCatchesUpByItself() throws IOException {
-        try (StoreFleet fleet = new StoreFleet(folder, 3, 2, TIGHT)) {
+        try (StoreFleet fleet = new StoreFleet(folder, 3, 2, BARE)) {
             fleet.grow(20);
             fleet.bucket.setAway(true);
             fleet.grow(8);
@@ -173,6 +181,50 @@ class SharedHistoryTest {
             assertThat(fleet.stores.get("replica-0").counters().collectedObjects.sum())
                     .isPositive();
             assertThat(fleet.refusals("replica-1")).isZero();
+        }
+    }
+
+    @Test
+    void aHotOldKeyIsFetchedOnce() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 6, 1, ROOMY)) {
+            fleet.grow(10);
+            fleet.stop("replica-0");
+            Folders.delete(StoreFolder.in(fleet.data("replica-0")).runs());
+            fleet.start("replica-0");
+            Address hot = new ListLedger(fleet.chain)
+                    .newestFirst()
+                    .getLast()
+                    .transaction()
+                    .from();
+            try (Snapshot snapshot =
+                    fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash())) {
+                Runnable page =
+                        () -> assertThat(snapshot.history(hot, 9, 0, 25)).isNotEmpty();
+                assertThatThrownBy(page::run).isInstanceOf(NotCoveredException.class);
+                Stores.waiting(page).run();
+                page.run();
+            }
+        }
+    }
+
+    @Test
+    void theScrubMendsTheArchiveFromTheDisks() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 7, 2, ROOMY)) {
+            fleet.grow(5);
+            fleet.rest();
+            for (String key : fleet.bucket.keys()) {
+                if (key.startsWith("runs/")) {
+                    fleet.bucket.put(key, new byte[100], Archives.TIMEOUT);
+                } else if (key.startsWith("blocks/")) {
+                    fleet.bucket.delete(key, Archives.TIMEOUT);
+                }
+            }
+            fleet.rest();
+            fleet.wipe("replica-1");
+            fleet.stop("replica-0");
+            fleet.rest();
+
+            assertThat(fleet.uncovered("replica-1")).isZero();
         }
     }
 

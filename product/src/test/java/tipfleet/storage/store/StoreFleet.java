@@ -3,6 +3,7 @@ package tipfleet.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Search;
+import tipfleet.testing.CrashableDisk;
 
 /**
  * Stores that share one archive and one ledger, with the test in the place of their threads, their clock and the network.
@@ -55,6 +57,8 @@ final class StoreFleet implements AutoCloseable {
 
     final Set<String> silent = ConcurrentHashMap.newKeySet();
 
+    final Set<String> skippedTasks = new HashSet<>();
+
     private final Path folder;
     private final long budgetBytes;
     private final RunPolicy policy;
@@ -70,7 +74,8 @@ final class StoreFleet implements AutoCloseable {
     }
 
     StoreFleet(Path folder, long seed, int size, long budgetBytes, RunPolicy policy) throws IOException {
-        this.folder = folder;
+        // Its syncs cost nothing, and a fleet makes thousands.
+        this.folder = new CrashableDisk(Files.createDirectories(folder)).root();
         this.policy = policy;
         this.budgetBytes = budgetBytes;
         random = new Random(seed);
@@ -140,7 +145,7 @@ final class StoreFleet implements AutoCloseable {
             for (Map.Entry<String, BlockStore> each : stores.entrySet()) {
                 importInto(each.getValue());
                 if (!stuck.contains(each.getKey())) {
-                    Stores.work(each.getValue());
+                    Stores.work(each.getValue(), skippedTasks);
                 }
                 assertThat(each.getValue().usage().usedBytes()).isLessThanOrEqualTo(budgetBytes);
             }

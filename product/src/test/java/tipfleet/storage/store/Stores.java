@@ -7,6 +7,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
@@ -55,9 +56,13 @@ public final class Stores {
 
     /** Runs each background task until it has nothing to do, or fails. */
     public static void work(BlockStore store) {
+        work(store, Set.of());
+    }
+
+    static void work(BlockStore store, Set<String> skipped) {
         for (Upkeep.Task task : store.upkeep().tasks()) {
             try {
-                for (int steps = 0; task.step() == TaskStep.WORKED; steps++) {
+                for (int steps = 0; !skipped.contains(task.name()) && task.step() == TaskStep.WORKED; steps++) {
                     assertThat(steps).as(task.name() + " ends").isLessThan(10_000);
                 }
             } catch (IOException e) {

@@ -1,0 +1,67 @@
+package tipfleet.lab.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A fleet whose history is several times its replicas' disks, under the load client's checks. */
+class DiskBudgetIT {
+    private static final long BUDGET_BYTES = 30_000_000;
+
+    @Test
+    void theBudgetIsNeverPassedAndAFleetOfWipedReplicasComesBackFromTheArchive(@TempDir Path folder) throws Exception {
+        try (UpFleet fleet = new UpFleet(
+                folder.resolve("fleet"),
+                "--replicas",
+                2,
+                "--coordinators",
+                1,
+                "--block-size",
+                "200KB",
+                "--block-interval",
+                "50ms",
+                "--disk-budget",
+                BUDGET_BYTES)) {
+            await().atMost(Duration.ofMinutes(3))
+                    .pollInterval(Duration.ofMillis(50))
+                    .until(() -> {
+                        assertThat(bytesIn(fleet.data("replica-0"))).isLessThanOrEqualTo(BUDGET_BYTES);
+                        return bytesIn(fleet.directory().resolve("archive/blocks")) > 2 * BUDGET_BYTES;
+                    });
+            assertEveryAnswerIsRight(fleet);
+
+            for (String replica : fleet.ids("replica")) {
+                fleet.kill(replica);
+                fleet.wipe(replica);
+            }
+            for (String replica : fleet.ids("replica")) {
+                fleet.restart(replica);
+            }
+            fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
+
+            assertEveryAnswerIsRight(fleet);
+        }
+    }
+
+    private static void assertEveryAnswerIsRight(UpFleet fleet) throws IOException, InterruptedException {
+        Launcher.Result load = fleet.run("load", "--rate", 200, "--duration", "3s", "--warm-up", "1s");
+        assertThat(load.status()).as(load.out() + load.err()).isZero();
+        assertThat(load.out()).contains(" 0 failed", "0 wrong, 0 stale");
+    }
+
+    /** Files come and go meanwhile, so it lists and measures with calls that do not mind. */
+    private static long bytesIn(Path path) {
+        String[] names = path.toFile().list();
+        return names == null
+                ? path.toFile().length()
+                : Stream.of(names)
+                        .mapToLong(name -> bytesIn(path.resolve(name)))
+                        .sum();
+    }
+}
