@@ -22,6 +22,8 @@ import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
+import tipfleet.runtime.jsonrpc.RpcEndpoint;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -65,6 +67,7 @@ final class Anvil implements AutoCloseable {
     final URI url;
     private final Child child;
     private final NodeClient client;
+    private final RpcEndpoint endpoint;
     private final List<String> senders;
     private long time = 2_000_000_000;
 
@@ -77,6 +80,7 @@ final class Anvil implements AutoCloseable {
         child = Child.start(folder, new ProcessBuilder(command));
         url = URI.create("http://127.0.0.1:" + port);
         client = new NodeClient(url, 100);
+        endpoint = new RpcEndpoint(url, 256 << 20);
         senders = await().atMost(Child.PATIENCE)
                 .ignoreExceptions()
                 .until(() -> call("eth_accounts"), JsonNode::isArray)
@@ -96,11 +100,20 @@ final class Anvil implements AutoCloseable {
 
     /** A {@link ScriptedServer}'s script that passes every call on. */
     JsonNode answer(String method, JsonNode params) {
+        JsonNode reply;
         try {
-            return call(method, params.valueStream().toArray());
-        } catch (NodeException e) {
-            throw new RpcError(-32000, e.getMessage());
+            reply = endpoint.send(List.of(new RpcCall(method, params)), Child.PATIENCE)
+                    .replies()
+                    .get(0);
+        } catch (IOException | InterruptedException e) {
+            throw new RpcError(-32000, e.toString());
         }
+        if (reply.has("error")) {
+            throw new RpcError(
+                    reply.at("/error/code").intValue(),
+                    reply.at("/error/message").stringValue());
+        }
+        return reply.get("result");
     }
 
     ObjectNode dumpState() throws IOException {
@@ -134,6 +147,7 @@ final class Anvil implements AutoCloseable {
 
     /** Mines what was sent. A time of its own gives each block a hash of its own. */
     synchronized void mine() {
+        time = Math.max(time, Fields.number(call("eth_getBlockByNumber", "latest", false), "timestamp") + 1);
         call("evm_mine", time++);
     }
 
@@ -166,6 +180,7 @@ final class Anvil implements AutoCloseable {
     @Override
     public void close() {
         client.close();
+        endpoint.close();
         child.close();
     }
 

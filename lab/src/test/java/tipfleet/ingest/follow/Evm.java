@@ -22,6 +22,10 @@ final class Evm {
         return "600080808034" + push(payee) + "5af150";
     }
 
+    static String returnBalance(Address account) {
+        return push(account) + "3160005260206000f3";
+    }
+
     static String selfDestruct(Address heir) {
         return push(heir) + "ff";
     }

@@ -101,7 +101,7 @@ record FleetAnswers(URI url, Anvil anvil, Random random) {
         return answer;
     }
 
-    /** Anvil's size of a block is a few bytes less than its encoding. EthereumNodeTest checks ours. */
+    /** Anvil's size of a block is a few bytes less than its encoding. BranchReaderTest checks ours. */
     private static JsonNode sizeless(JsonNode answer) {
         return answer.isObject() ? answer.asObject().without("size") : answer;
     }

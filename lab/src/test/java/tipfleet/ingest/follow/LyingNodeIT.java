@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tipfleet.ingest.follow.EthereumNode.ChainSpec;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -314,7 +313,10 @@ class LyingNodeIT {
         return read(Hash.parse(anvil.headHash()));
     }
 
+    /** With no second try, which would hide whether the first noticed. */
     private Block read(Hash hash) throws InterruptedException {
-        return new EthereumNode(client).read(hash, new ChainSpec(31_337, rules));
+        List<NodeException> failedChecks = new ArrayList<>();
+        return new BranchReader(client, 31_337, rules)
+                .readOnce(List.of(hash), failedChecks).stream().findFirst().orElseThrow(failedChecks::getFirst);
     }
 }

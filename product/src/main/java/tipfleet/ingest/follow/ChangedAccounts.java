@@ -4,20 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.ingest.follow.CallTrace.Echoes;
+import tipfleet.ingest.follow.EthereumNode.AccountAt;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Finds the accounts that one block changed. No method of a node lists them, and real tracers leave some out. So it
@@ -28,67 +31,88 @@ final class ChangedAccounts {
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long LAST_PAUSE_MILLIS = 640;
 
-    /** The node's state. */
-    interface States {
-        SortedMap<Address, Account> accounts(Collection<Address> addresses, Hash block) throws InterruptedException;
-    }
+    /** The changed accounts, and the reading of the call traces that explains their balances. */
+    record Explained(List<CallTrace> calls, List<Account> accounts) {}
+
+    private record Reading(List<CallTrace> calls, List<Address> unbalanced) {}
 
     private final CheckedBlock block;
-    private final List<CallTrace> calls;
+    private final List<List<CallTrace>> readings;
     private final StateDiffs traced;
     private final Set<Authorization> authorizations = new HashSet<>();
+    private final SortedSet<Address> candidates = new TreeSet<>();
 
-    ChangedAccounts(CheckedBlock block, List<CallTrace> calls, StateDiffs traced) {
+    ChangedAccounts(CheckedBlock block, List<JsonNode> topCalls, StateDiffs traced) {
         this.block = block;
-        this.calls = calls;
         this.traced = traced;
+        readings = Stream.of(Echoes.values())
+                .map(echoes -> block.calls(topCalls, echoes))
+                .distinct()
+                .toList();
         for (CheckedTransaction transaction : block.transactions()) {
             transaction.authorizations().forEach(json -> Authorization.of(json).ifPresent(authorizations::add));
         }
+        candidates.addAll(traced.nonces().keySet());
+        authorizations.forEach(authorization -> candidates.add(authorization.authority()));
+        for (List<CallTrace> calls : readings) {
+            candidates.addAll(BalanceReplay.run(block, calls, BigInteger.ZERO, _ -> BigInteger.ZERO)
+                    .keySet());
+            calls.forEach(trace -> candidates.addAll(trace.involved()));
+        }
     }
 
-    /** @throws NodeException if the block does not explain the node's balances */
-    List<Account> read(States node) throws InterruptedException {
-        SortedSet<Address> candidates = candidates();
-        SortedMap<Address, Account> before =
-                node.accounts(candidates, block.summary().parent());
-        SortedMap<Address, Account> after =
-                node.accounts(candidates, block.summary().hash());
-        List<Address> unbalanced = unbalanced(before, after);
-        if (!unbalanced.isEmpty()) {
-            Address first = unbalanced.getFirst();
+    CheckedBlock block() {
+        return block;
+    }
+
+    /** What the node must be asked: each account that may have changed, before and after. */
+    List<AccountAt> questions() {
+        return Stream.of(block.summary().parent(), block.summary().hash())
+                .flatMap(hash -> candidates.stream().map(address -> new AccountAt(address, hash)))
+                .toList();
+    }
+
+    /** Throws a {@link NodeException} if the block does not explain the answers. */
+    Explained explain(Map<AccountAt, Account> answers, EthereumNode node) throws InterruptedException {
+        Map<Address, Account> before = at(block.summary().parent(), answers);
+        Map<Address, Account> after = at(block.summary().hash(), answers);
+        Reading best = readings.stream()
+                .map(calls -> new Reading(calls, unbalanced(calls, before, after)))
+                .min(Comparator.comparingInt(reading -> reading.unbalanced().size()))
+                .orElseThrow();
+        if (!best.unbalanced().isEmpty()) {
+            Address first = best.unbalanced().getFirst();
             throw new NodeException(
                     ("block %s does not explain the balances of %d accounts, such as %s, which went from"
                                     + " %s to %s. The node's traces or state are wrong, or the chain has other rules")
                             .formatted(
                                     block.summary(),
-                                    unbalanced.size(),
+                                    best.unbalanced().size(),
                                     first,
                                     balance(before, first),
                                     balance(after, first)));
         }
         confirmNonces(node, before, after);
         // One wrong answer about the parent must not hide an account whose nonce alone changed.
-        return after.values().stream()
-                .filter(account -> !account.equals(before.get(account.address()))
-                        || traced.nonceChanged().contains(account.address())
-                        || authorized(account.address(), account.nonce() - 1))
-                .toList();
+        return new Explained(
+                best.calls(),
+                after.values().stream()
+                        .filter(account -> !account.equals(before.get(account.address()))
+                                || traced.nonceChanged().contains(account.address())
+                                || authorized(account.address(), account.nonce() - 1))
+                        .toList());
     }
 
-    private SortedSet<Address> candidates() {
-        SortedSet<Address> candidates = new TreeSet<>(traced.nonces().keySet());
-        candidates.addAll(BalanceReplay.run(block, calls, BigInteger.ZERO, address -> BigInteger.ZERO)
-                .keySet());
-        calls.forEach(trace -> candidates.addAll(trace.involved()));
-        authorizations.forEach(authorization -> candidates.add(authorization.authority()));
-        return candidates;
+    private Map<Address, Account> at(Hash hash, Map<AccountAt, Account> answers) {
+        Map<Address, Account> accounts = new LinkedHashMap<>();
+        candidates.forEach(address -> accounts.put(address, requireNonNull(answers.get(new AccountAt(address, hash)))));
+        return accounts;
     }
 
-    private List<Address> unbalanced(Map<Address, Account> before, Map<Address, Account> after) {
+    private List<Address> unbalanced(List<CallTrace> calls, Map<Address, Account> before, Map<Address, Account> after) {
         return BalanceReplay.possibleRewards(block.header()).stream()
                 .map(reward -> BalanceReplay.run(block, calls, reward, address -> balance(before, address)))
-                .map(replayed -> after.keySet().stream()
+                .map(replayed -> candidates.stream()
                         .filter(address -> !balance(after, address)
                                 .equals(replayed.getOrDefault(address, balance(before, address))))
                         .toList())
@@ -101,7 +125,7 @@ final class ChangedAccounts {
      * mines, anvil answers from the next block, which passes in a moment. A tracer's omission does not pass, and then
      * the node's lasting answer stands.
      */
-    private void confirmNonces(States node, Map<Address, Account> before, Map<Address, Account> after)
+    private void confirmNonces(EthereumNode node, Map<Address, Account> before, Map<Address, Account> after)
             throws InterruptedException {
         List<Address> disputed = new ArrayList<>(after.keySet());
         disputed.removeIf(address -> hasWitness(requireNonNull(after.get(address)), before));

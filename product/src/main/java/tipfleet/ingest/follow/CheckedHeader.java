@@ -43,15 +43,17 @@ record CheckedHeader(Hash hash, Encoded encoded) {
 
     static CheckedHeader of(JsonNode block) {
         Hash hash = Fields.hash(block, "hash");
-        Stream<Member> added = ADDED.stream().filter(member -> block.hasNonNull(member.name()));
-        Encoded encoded = Encoding.struct(
-                        Stream.concat(ORIGINAL.stream(), added).toList())
-                .read(block, "header");
+        Encoded encoded = encode(block);
         if (!Hash.of(Keccak.hash(encoded.rlp())).equals(hash)) {
             throw new NodeException("the header of " + hash + " does not give that hash: the reply is damaged, or the"
                     + " chain has header fields, and so rules, that this release does not know");
         }
         return new CheckedHeader(hash, encoded);
+    }
+
+    static Encoded encode(JsonNode block) {
+        Stream<Member> added = ADDED.stream().filter(member -> block.hasNonNull(member.name()));
+        return Encoding.struct(Stream.concat(ORIGINAL.stream(), added).toList()).read(block, "header");
     }
 
     JsonNode json() {

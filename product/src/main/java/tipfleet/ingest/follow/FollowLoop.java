@@ -3,13 +3,12 @@ package tipfleet.ingest.follow;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.ingest.follow.EthereumNode.ChainSpec;
+import tipfleet.ingest.follow.CatchUp.Stride;
 import tipfleet.ingest.follow.EthereumNode.Status;
 import tipfleet.ingest.follow.FleetChain.Origin;
 import tipfleet.ingest.follow.FleetTree.Missing;
@@ -127,21 +126,22 @@ final class FollowLoop implements Runnable {
             throw new SetupException(client + " is on chain " + now.chainId() + ", but the fleet holds chain "
                     + origin.chainId() + NEEDS_EMPTY_FLEET);
         }
-        ChainSpec chain = chain(origin.chainId());
+        BranchReader reader = reader(origin.chainId());
         status.heights(now.head().height(), head.height());
         guard.fleetHeadIs(head.hash(), System.nanoTime());
         guard.nodeHas(now.head().hash());
-        restore(ledger, chain);
+        restore(ledger, reader);
         FleetTree tree = new FleetTree(head, ledger.blocks());
         return switch (tree.gapTo(now.head(), node)) {
-            case Missing(List<BlockHeader> blocks) -> close(blocks, tree, ledger.stateFrom(), chain);
+            case Missing(List<BlockHeader> blocks) -> close(blocks, tree, now.head(), ledger.stateFrom(), reader);
             case NodeFarBehind() -> throw new NodeException(client + " is far behind the fleet's head " + head);
-            case Unrelated(BlockHeader lowest) -> throw unrelated(lowest, tree, origin, chain);
+            case Unrelated(BlockHeader lowest) -> throw unrelated(lowest, tree, origin, reader);
         };
     }
 
-    private ChainSpec chain(long id) {
-        return new ChainSpec(
+    private BranchReader reader(long id) {
+        return new BranchReader(
+                client,
                 id,
                 Optional.ofNullable(settings.rules())
                         .or(() -> ChainRules.of(id))
@@ -153,63 +153,82 @@ final class FollowLoop implements Runnable {
     }
 
     private void publishFirst(Status now) throws IOException, InterruptedException {
-        ChainSpec chain = chain(now.chainId());
+        BranchReader reader = reader(now.chainId());
         if (now.head().height() < settings.startHeight()) {
             throw new NodeException(client + " has not reached the start block " + settings.startHeight());
         }
         BlockHeader first = node.header(settings.startHeight());
         FirstPart part = startState.firstPart(first, client);
-        Block block = node.read(first.hash(), chain, part.accounts());
+        Block block = reader.readFirst(first.hash(), part.accounts());
         node.requireCanonical(first);
         LOG.info(
                 "Starting chain {} at {} with {} accounts",
-                chain.id(),
+                now.chainId(),
                 first,
                 block.accounts().size());
         feed.publish(block, Placement.HEAD.with(new Finality(null, null, part.stateFrom())));
         guard.nodeHas(first.hash());
-        fleet.started(new Origin(chain.id(), first));
+        fleet.started(new Origin(now.chainId(), first));
     }
 
-    private Round close(List<BlockHeader> gap, FleetTree tree, long stateFrom, ChainSpec chain)
+    private Round close(
+            List<BlockHeader> gap, FleetTree tree, BlockHeader nodeHead, long stateFrom, BranchReader reader)
             throws IOException, InterruptedException {
         if (gap.isEmpty()) {
             overdue = null;
             return Round.IDLE;
         }
         gap.forEach(block -> guard.nodeHas(block.parent()));
-        guard.nodeHas(gap.getLast().hash());
         if (!mayReplaceHead(tree) || awaitsAnotherNode(gap.getLast(), tree.head())) {
             return Round.IDLE;
         }
         // Blocks with parts of the starting state are too large to hold together.
-        List<BlockHeader> branch = gap.getFirst().height() <= stateFrom ? gap.subList(0, 1) : gap;
-        List<Block> blocks = new ArrayList<>();
-        for (BlockHeader header : branch) {
-            blocks.add(read(header, stateFrom, chain));
+        boolean hasPart = gap.getFirst().height() <= stateFrom;
+        List<Block> branch = hasPart
+                ? List.of(read(gap.getFirst(), stateFrom, reader))
+                : reader.read(gap.stream().map(BlockHeader::hash).toList());
+        if (!publish(Stride.confirmed(branch, node), tree.head())) {
+            return Round.IDLE;
         }
-        Finality marks = node.marksAsOf(branch.getLast().height());
-        // Only now is it sure that the marks, and the answers of a node that reads by height, are of this branch.
-        node.requireCanonical(branch.getLast());
+        if (!hasPart) {
+            catchUp(gap.getLast(), nodeHead.height(), reader);
+        }
+        return Round.PUBLISHED;
+    }
+
+    private void catchUp(BlockHeader from, long nodeHeight, BranchReader reader)
+            throws IOException, InterruptedException {
+        try (CatchUp ahead = new CatchUp(node, reader, from, nodeHeight)) {
+            BlockHeader head = from;
+            for (Stride stride = ahead.next(); stride != null && publish(stride, head); stride = ahead.next()) {
+                head = stride.blocks().getLast().header();
+            }
+        }
+    }
+
+    /** Returns false if another follower has moved the head. */
+    private boolean publish(Stride stride, BlockHeader head) throws IOException, InterruptedException {
+        guard.nodeHas(stride.blocks().getLast().hash());
         try {
             feed.publishBranch(
-                    blocks, Placement.HEAD.onlyAfter(tree.head().hash()).with(marks));
+                    stride.blocks(), Placement.HEAD.onlyAfter(head.hash()).with(stride.marks()));
         } catch (RefusedException e) {
             if (e.code().equals("head_moved")) {
-                return Round.IDLE;
+                return false;
             }
             throw e;
         }
         overdue = null;
-        status.published(branch, tree.head());
-        return Round.PUBLISHED;
+        status.succeeded();
+        status.published(stride.blocks().stream().map(Block::header).toList(), head);
+        return true;
     }
 
-    private Block read(BlockHeader header, long stateFrom, ChainSpec chain) throws InterruptedException {
-        Block block = node.read(header.hash(), chain);
+    private Block read(BlockHeader header, long stateFrom, BranchReader reader) throws InterruptedException {
+        Block block = reader.read(header.hash());
         return header.height() > stateFrom
                 ? block
-                : startState.withPart(block, fleet.origin().firstBlock(), stateFrom, node, chain);
+                : startState.withPart(block, fleet.origin().firstBlock(), stateFrom, node, reader);
     }
 
     private boolean mayReplaceHead(FleetTree tree) {
@@ -225,12 +244,12 @@ final class FollowLoop implements Runnable {
     }
 
     /** A feed that lost its disk may have held the only copy of a block that is not yet the tip. */
-    private void restore(LedgerView ledger, ChainSpec chain) throws InterruptedException {
+    private void restore(LedgerView ledger, BranchReader reader) throws InterruptedException {
         try {
             // Staged blocks that the node still has are posted again with their branch.
             for (BlockHeader block : ledger.blocks()) {
                 if (ledger.missing().contains(block.hash())) {
-                    Block read = read(block, ledger.stateFrom(), chain);
+                    Block read = read(block, ledger.stateFrom(), reader);
                     node.requireCanonical(block);
                     feed.restore(read);
                     LOG.info("Posted {} again, which the fleet had lost", block);
@@ -243,7 +262,7 @@ final class FollowLoop implements Runnable {
     }
 
     /** Says why the node has none of the fleet's recent blocks. If the ledger has forked, it tells the fleet too. */
-    private RuntimeException unrelated(BlockHeader lowest, FleetTree tree, Origin origin, ChainSpec chain)
+    private RuntimeException unrelated(BlockHeader lowest, FleetTree tree, Origin origin, BranchReader reader)
             throws IOException, InterruptedException {
         if (!node.header(origin.firstBlock().height())
                 .hash()
@@ -254,7 +273,7 @@ final class FollowLoop implements Runnable {
         if (mayReplaceHead(tree) && !tree.head().hash().equals(reportedDeadHead)) {
             try {
                 // The refusal raises the fleet's alarm, which stands until a block is accepted.
-                feed.publish(node.read(lowest.hash(), chain), Placement.STAGED);
+                feed.publish(reader.read(lowest.hash()), Placement.STAGED);
             } catch (RefusedException e) {
                 if (!e.code().equals("fork_too_deep")) {
                     throw e;

@@ -14,7 +14,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.ingest.follow.EthereumNode.ChainSpec;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
@@ -75,7 +74,7 @@ final class StartState {
     }
 
     /** Adds its part to a block that is above the first, and not above {@code stateFrom}. */
-    synchronized Block withPart(Block block, BlockHeader first, long stateFrom, EthereumNode node, ChainSpec chain)
+    synchronized Block withPart(Block block, BlockHeader first, long stateFrom, EthereumNode node, BranchReader reader)
             throws InterruptedException {
         SortedState state = checked(requireFile(stateFrom), first, node);
         changes.put(block.hash(), changesOf(block));
@@ -83,7 +82,7 @@ final class StartState {
         for (Hash hash = block.hash(); !hash.equals(first.hash()); ) {
             Changes known = changes.get(hash);
             if (known == null) {
-                known = changesOf(node.read(hash, chain));
+                known = changesOf(reader.read(hash));
                 changes.put(hash, known);
             }
             outdated.addAll(known.addresses());

@@ -25,6 +25,11 @@ final class ScriptedServer implements AutoCloseable {
                     StreamWriteConstraints.builder().maxNestingDepth(3_000).build())
             .build());
 
+    static {
+        // Otherwise the headers and the body wait for each other's acknowledgement, 40 ms each time.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+    }
+
     /** Thrown by a script to answer a call with an error. */
     static final class RpcError extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -101,8 +106,6 @@ final class ScriptedServer implements AutoCloseable {
                                                     .toList()
                                                     .reversed()
                                             : reply(request));
-            // Otherwise the headers and the body wait for each other's acknowledgement, 40 ms each time.
-            exchange.getResponseHeaders().set("Connection", "close");
             if (gzip) {
                 exchange.getResponseHeaders().set("Content-Encoding", "gzip");
             }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tipfleet.ingest.follow.EthereumNode.ChainSpec;
+import tipfleet.ingest.follow.CatchUp.Stride;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What anvil cannot show: withdrawals, uncles, rewards, blobs and old receipts. {@code LyingNodeIT} has the rest. */
-class EthereumNodeTest {
+class BranchReaderTest {
     private static final long ETHER = 1_000_000_000_000_000_000L;
     private static final long FEE = 10 * 3 + 131_072 * 5;
     private static final byte[] WITHDRAWAL =
@@ -75,7 +75,7 @@ class EthereumNodeTest {
     @AutoClose
     private final NodeClient client = new NodeClient(server.url(), 100);
 
-    EthereumNodeTest() throws Exception {}
+    BranchReaderTest() throws Exception {}
 
     @Test
     void everyoneWhoWasPaidIsPublishedThoughThePrestateTracerNamesOnlyTheSender() throws Exception {
@@ -96,8 +96,8 @@ class EthereumNodeTest {
     }
 
     @Test
-    void aNonceFromTheNextBlockIsNotBelieved() {
-        Hash hash = seal();
+    void aNonceFromTheNextBlockIsNotBelieved() throws Exception {
+        Block truth = read(seal());
         AtomicInteger lies = new AtomicInteger(2);
         server.script = (method, params) -> method.equals("eth_getTransactionCount")
                         && answer(method, params).equals(json("'0x1'"))
@@ -105,7 +105,7 @@ class EthereumNodeTest {
                 ? json("'0x2'")
                 : answer(method, params);
 
-        assertThatThrownBy(() -> read(hash)).hasMessageContaining("changed while it was being read");
+        assertThat(read(truth.hash())).isEqualTo(truth);
     }
 
     @Test
@@ -183,7 +183,7 @@ class EthereumNodeTest {
             debug_traceBlockByHash          | 'txHash':'0x    | 'txHash':'#8','was':'0x | traces do not match
             debug_traceBlockByHash          | 'result'        | 'error'               | could not trace
             debug_traceBlockByHash          | 'post'          | 'other'               | no differences
-            eth_getBlockByNumber            | 'hash':'0x      | 'hash':'#2','was':'0x | abandoned
+            eth_getBlockByNumber            | 'transactions':[ | 'transactions':[7,   | abandoned
             """)
     void repliesThatDoNotFitTogetherGiveNoBlock(String reply, String part, String replacement, String message) {
         Hash hash = seal();
@@ -198,15 +198,13 @@ class EthereumNodeTest {
     void theDaoForkIsNotPassedWithWrongBalances() {
         block.put("number", "0x1d4c00");
 
-        assertThatThrownBy(() -> new EthereumNode(client).read(seal(), new ChainSpec(1, ChainRules.ETHEREUM)))
+        assertThatThrownBy(() -> new BranchReader(client, 1, ChainRules.ETHEREUM).read(seal()))
                 .hasMessageContaining("state dump");
     }
 
     private Block read(Hash hash) throws InterruptedException {
-        EthereumNode node = new EthereumNode(client);
-        Block read = node.read(hash, new ChainSpec(5, ChainRules.ETHEREUM));
-        node.requireCanonical(read.header());
-        return read;
+        List<Block> read = new BranchReader(client, 5, ChainRules.ETHEREUM).read(List.of(hash));
+        return Stride.confirmed(read, new EthereumNode(client)).blocks().getFirst();
     }
 
     private JsonNode answer(String method, JsonNode params) {

@@ -1,0 +1,164 @@
+package tipfleet.ingest.follow;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tipfleet.ingest.follow.CallTrace.Echoes;
+import tipfleet.ingest.follow.ChangedAccounts.Explained;
+import tipfleet.ingest.follow.EthereumNode.AccountAt;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Reads blocks whole and checked. Several go in the same three batches: blocks and receipts, traces, and accounts. Every
+ * call names its block by hash, so that a fork between two calls gives an error and not a mix. Safe for any thread.
+ */
+final class BranchReader {
+    private static final int TRIES = 3;
+    private static final long MAINNET = 1;
+
+    /** Where mainnet moved the DAO's balances by decree: no transaction, trace or header field shows it. */
+    private static final long DAO_FORK_HEIGHT = 1_920_000;
+
+    private static final Map<String, Object> STATE_DIFFS = Map.of(
+            "tracer",
+            "prestateTracer",
+            "tracerConfig",
+            Map.of("diffMode", true, "disableCode", true, "disableStorage", true));
+    private static final Map<String, Object> CALLS = Map.of("tracer", "callTracer");
+
+    private final NodeClient client;
+    private final EthereumNode node;
+    private final long chainId;
+    private final ChainRules rules;
+
+    BranchReader(NodeClient client, long chainId, ChainRules rules) {
+        this.client = client;
+        this.node = new EthereumNode(client);
+        this.chainId = chainId;
+        this.rules = rules;
+    }
+
+    Block read(Hash hash) throws InterruptedException {
+        return read(List.of(hash)).getFirst();
+    }
+
+    /** The blocks, each with the accounts that it changed. One that fails a check is asked for again. */
+    List<Block> read(List<Hash> hashes) throws InterruptedException {
+        Map<Hash, Block> blocks = new HashMap<>();
+        for (int tries = 1; blocks.size() < hashes.size(); tries++) {
+            List<Hash> missing =
+                    hashes.stream().filter(hash -> !blocks.containsKey(hash)).toList();
+            List<NodeException> failedChecks = new ArrayList<>();
+            readOnce(missing, failedChecks).forEach(block -> blocks.put(block.hash(), block));
+            if (tries == TRIES && !failedChecks.isEmpty()) {
+                throw failedChecks.getFirst();
+            }
+        }
+        return hashes.stream()
+                .map(hash -> Objects.requireNonNull(blocks.get(hash)))
+                .toList();
+    }
+
+    /** A ledger's first block, which has accounts of the starting state in place of those that it changed. */
+    Block readFirst(Hash hash, List<Account> accounts) throws InterruptedException {
+        List<JsonNode> body = client.batch(bodyCalls(hash));
+        CheckedBlock block = check(hash, body.get(0), body.get(1));
+        List<JsonNode> topCalls = block.transactions().isEmpty()
+                ? List.of()
+                : block.traceResults(client.batch(List.of(trace(block, CALLS))).getFirst());
+        return block.toBlock(chainId, block.calls(topCalls, Echoes.IGNORED), accounts);
+    }
+
+    /** Returns the blocks that pass every check. */
+    List<Block> readOnce(List<Hash> hashes, List<NodeException> failedChecks) throws InterruptedException {
+        List<ChangedAccounts> traced = traced(checked(hashes, failedChecks), failedChecks);
+        Set<AccountAt> questions = new LinkedHashSet<>();
+        traced.forEach(changes -> questions.addAll(changes.questions()));
+        Map<AccountAt, Account> answers = node.accounts(questions);
+        List<Block> blocks = new ArrayList<>();
+        for (ChangedAccounts changes : traced) {
+            try {
+                Explained explained = changes.explain(answers, node);
+                blocks.add(changes.block().toBlock(chainId, explained.calls(), explained.accounts()));
+            } catch (NodeException e) {
+                failedChecks.add(e);
+            }
+        }
+        return blocks;
+    }
+
+    private List<CheckedBlock> checked(List<Hash> hashes, List<NodeException> failedChecks)
+            throws InterruptedException {
+        Iterator<JsonNode> replies = client.batch(hashes.stream()
+                        .flatMap(hash -> bodyCalls(hash).stream())
+                        .toList())
+                .iterator();
+        List<CheckedBlock> blocks = new ArrayList<>();
+        for (Hash hash : hashes) {
+            try {
+                CheckedBlock block = check(hash, replies.next(), replies.next());
+                if (chainId == MAINNET && block.summary().height() == DAO_FORK_HEIGHT) {
+                    throw new NodeException("block " + DAO_FORK_HEIGHT + " changed balances in a way that nodes do not"
+                            + " report; start a new fleet from a state dump of that block or a later one");
+                }
+                blocks.add(block);
+            } catch (NodeException e) {
+                failedChecks.add(e);
+            }
+        }
+        return blocks;
+    }
+
+    private List<ChangedAccounts> traced(List<CheckedBlock> blocks, List<NodeException> failedChecks)
+            throws InterruptedException {
+        List<RpcCall> calls = new ArrayList<>();
+        for (CheckedBlock block : blocks) {
+            if (!block.transactions().isEmpty()) {
+                calls.addAll(List.of(trace(block, CALLS), trace(block, STATE_DIFFS)));
+            }
+        }
+        Iterator<JsonNode> replies = client.batch(calls).iterator();
+        List<ChangedAccounts> traced = new ArrayList<>();
+        for (CheckedBlock block : blocks) {
+            boolean empty = block.transactions().isEmpty();
+            JsonNode topCalls = empty ? Encoding.NODES.arrayNode() : replies.next();
+            JsonNode diffs = empty ? topCalls : replies.next();
+            try {
+                traced.add(new ChangedAccounts(
+                        block, block.traceResults(topCalls), StateDiffs.of(block.traceResults(diffs))));
+            } catch (NodeException e) {
+                failedChecks.add(e);
+            }
+        }
+        return traced;
+    }
+
+    private CheckedBlock check(Hash hash, JsonNode block, JsonNode receipts) throws InterruptedException {
+        EthereumNode.requireBlock(hash, block);
+        List<JsonNode> uncles = new ArrayList<>();
+        for (int i = 0; i < block.path("uncles").size(); i++) {
+            uncles.add(client.call("eth_getUncleByBlockHashAndIndex", hash.toString(), Quantity.format(i)));
+        }
+        return new CheckedBlock(block, receipts, uncles, rules);
+    }
+
+    private static List<RpcCall> bodyCalls(Hash hash) {
+        return List.of(
+                RpcCall.of("eth_getBlockByHash", hash.toString(), true),
+                RpcCall.of("eth_getBlockReceipts", hash.toString()));
+    }
+
+    private static RpcCall trace(CheckedBlock block, Map<String, Object> tracer) {
+        return RpcCall.of("debug_traceBlockByHash", block.summary().hash().toString(), tracer);
+    }
+}
