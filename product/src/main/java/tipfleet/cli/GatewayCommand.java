@@ -1,6 +1,7 @@
 package tipfleet.cli;
 
 import io.netty.channel.EventLoopGroup;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ import tipfleet.serving.gateway.Routing;
 import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.rpc.WebSocketUpgrade;
+import tipfleet.serving.upstream.Upstream;
 
 @Command(
         name = "gateway",
@@ -96,6 +98,13 @@ final class GatewayCommand implements Callable<Integer> {
                     "How long to keep answering after SIGTERM, unready, so that whatever is in front can move away.")
     private Duration drainTime;
 
+    @Option(
+            names = "--upstream",
+            paramLabel = "URL",
+            description =
+                    "An Ethereum node for the JSON-RPC calls that replicas cannot answer, such as eth_call and sending.")
+    private @Nullable URI upstream;
+
     @Override
     public Integer call() throws Exception {
         Priorities.lowerCompiler();
@@ -110,7 +119,10 @@ final class GatewayCommand implements Callable<Integer> {
             EventLoopGroup group = Transport.eventLoops("gateway", loops);
             open.add(() -> Transport.stop(group));
             TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
-            var extensions = new Gateway.Extensions((_, forwarder) -> forwarder, List.of(new WebSocketUpgrade()));
+            Upstream node = upstream == null ? null : open.add(new Upstream(upstream));
+            var extensions = new Gateway.Extensions(
+                    (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
+                    List.of(new WebSocketUpgrade()));
             Gateway gateway = open.add(new Gateway(settings, network, TipProofs.of(polls), extensions, group));
             if (list != null) {
                 open.add(follow(list, gateway));

@@ -3,6 +3,7 @@ package tipfleet.lab.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -60,6 +61,12 @@ final class UpCommand implements Callable<Integer> {
             description = "The gateway's port, which three ports a node follow. Default: 7000.")
     private @Nullable Integer basePort;
 
+    @Option(
+            names = "--upstream",
+            paramLabel = "URL",
+            description = "The gateway's upstream Ethereum node, in this run.")
+    private @Nullable URI upstream;
+
     @Option(names = "--ledger", description = "synthetic, or none to publish blocks yourself. Default: synthetic.")
     private UpSettings.@Nullable Ledger ledger;
 
@@ -96,7 +103,7 @@ final class UpCommand implements Callable<Integer> {
         // The signal handler is there before any node starts, so that a signal during the start leaves none behind.
         try (Resources open = new Resources();
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
-            LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir).withGateway("--threads", "1")));
+            LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir).withGateway(gatewayOptions())));
             settings.save(dir);
             fleet.startAll();
 
@@ -200,5 +207,11 @@ final class UpCommand implements Callable<Integer> {
             }
             Thread.sleep(POLL);
         }
+    }
+
+    private String[] gatewayOptions() {
+        return upstream == null
+                ? new String[] {"--threads", "1"}
+                : new String[] {"--threads", "1", "--upstream", upstream.toString()};
     }
 }

@@ -65,7 +65,7 @@ final class SyntheticNode {
 
     private static long state(boolean balance, Address account, int height) {
         return switch ((int) account.w0()) {
-            case 1 -> balance ? height * SENDERS * GAS : 0;
+            case 1 -> balance ? GAS * height * SENDERS : 0;
             case 2 -> balance ? FUNDS - height * (GAS + 1) : height;
             default -> balance && account.w1() <= height ? 1 : 0;
         };

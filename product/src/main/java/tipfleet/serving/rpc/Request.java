@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.NullNode;
 
 /** The body of one {@code POST /rpc}: a call, or a batch of them. */
-record Request(boolean batch, List<Entry> entries) {
+public record Request(boolean batch, List<Entry> entries) {
     /** As large as the batches that viem makes by default. */
     static final int MAX_BATCH = 1_000;
 
@@ -31,7 +31,7 @@ record Request(boolean batch, List<Entry> entries) {
             .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .build();
 
-    sealed interface Entry {
+    public sealed interface Entry {
         JsonNode id();
 
         /** Whether JSON-RPC forbids a reply. */
@@ -40,12 +40,20 @@ record Request(boolean batch, List<Entry> entries) {
         }
     }
 
-    record Call(JsonNode id, String method, JsonNode params) implements Entry {}
+    public record Call(JsonNode id, String method, JsonNode params) implements Entry {}
 
-    record Malformed(JsonNode id, RpcException error) implements Entry {}
+    public record Malformed(JsonNode id, RpcException error) implements Entry {
+        public int code() {
+            return error.code.number;
+        }
+
+        public String message() {
+            return String.valueOf(error.getMessage());
+        }
+    }
 
     /** Never throws: whatever is wrong with the body comes back as a {@link Malformed} entry. */
-    static Request parse(byte[] body) {
+    public static Request parse(byte[] body) {
         JsonNode json;
         try {
             json = JSON.readTree(body);

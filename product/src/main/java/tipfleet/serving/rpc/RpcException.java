@@ -1,7 +1,7 @@
 package tipfleet.serving.rpc;
 
 /** A call that gets an error in place of a result. */
-final class RpcException extends RuntimeException {
+public final class RpcException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     /** The codes of JSON-RPC 2.0, EIP-1474 and the execution API specification. */

@@ -1,0 +1,134 @@
+package tipfleet.serving.upstream;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.api.BlockName;
+import tipfleet.serving.rpc.Request.Call;
+import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Asks the node on behalf of one request, and decides what its replies are worth. Safe for any thread. */
+final class NodeCalls {
+    static final Refused NO_ANSWER = new Refused("upstream", "the upstream node cannot answer now; retry");
+
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Short, since the replicas' answer is true without it. */
+    private static final Duration POOL_PATIENCE = Duration.ofSeconds(1);
+
+    /** A node keeps about this many states. One that lacks a newer is behind, and a retry may work. */
+    private static final int RECENT_BLOCKS = 128;
+
+    private static final int REVERTED = 3;
+    private static final int INTERNAL_ERROR = -32603;
+
+    /**
+     * One call's reply, less its id.
+     *
+     * @param member {@code result} or {@code error}
+     * @param ofTip whether it depends on nothing but the tip, so that the response may name that block
+     */
+    record CallOutcome(String member, JsonNode value, boolean ofTip) {
+        static CallOutcome error(int code, String message, boolean ofTip) {
+            return new CallOutcome("error", NODES.objectNode().put("code", code).put("message", message), ofTip);
+        }
+
+        static CallOutcome of(JsonNode reply, boolean ofTip) {
+            String member = reply.hasNonNull("error") ? "error" : "result";
+            return new CallOutcome(member, reply.path(member), ofTip);
+        }
+    }
+
+    private final UpstreamNode node;
+    private final long startNanos = System.nanoTime();
+
+    NodeCalls(UpstreamNode node) {
+        this.node = node;
+    }
+
+    /** Runs the call at that block, which a node on another branch, or behind, cannot mistake for any other. */
+    CallOutcome pinned(Call call, BlockName block, BlockName tip) throws InterruptedException {
+        Map<String, String> byHash = Map.of("blockHash", block.hash().toString());
+        ArrayNode params = call.params().asArray().deepCopy();
+        int place = UpstreamMethods.blockPlace(call.method());
+        if (place < params.size()) {
+            params.remove(place);
+        }
+        params.insertPOJO(place, byHash);
+        JsonNode reply = ask(new RpcCall(call.method(), params), PATIENCE).orElseThrow(NodeCalls::noAnswer);
+        JsonNode error = reply.path("error");
+        if (!reply.hasNonNull("error")) {
+            return CallOutcome.of(reply, true);
+        }
+        if (error.path("code").intValue(0) == REVERTED) {
+            // Clients word a revert differently, but its data says it all.
+            CallOutcome reverted = CallOutcome.error(REVERTED, "execution reverted", true);
+            reverted.value().asObject().put("data", error.path("data").stringValue("0x"));
+            return reverted;
+        }
+        // No code tells a call that is wrong from a block that the node lacks, so ask something that cannot be wrong.
+        boolean hasState = ask(RpcCall.of("eth_getBalance", new Address(0, 0, 0).toString(), byHash), PATIENCE)
+                .filter(probe -> probe.hasNonNull("result"))
+                .isPresent();
+        if (!hasState && tip.height() - block.height() < RECENT_BLOCKS) {
+            throw noAnswer();
+        }
+        return CallOutcome.of(reply, false);
+    }
+
+    /** @param mayRefuse false if the request sends a transaction, since clients repeat a refused request unasked */
+    CallOutcome passed(Call call, boolean mayRefuse) throws InterruptedException {
+        Object params = call.params().isContainer() ? call.params() : List.of();
+        Optional<JsonNode> reply = ask(new RpcCall(call.method(), params), PATIENCE);
+        if (reply.isEmpty() && mayRefuse) {
+            throw noAnswer();
+        }
+        return reply.map(given -> CallOutcome.of(given, false))
+                .orElseGet(() -> CallOutcome.error(
+                        INTERNAL_ERROR, "the upstream node did not answer, and may or may not have taken this", false));
+    }
+
+    /**
+     * A transaction that the tip lacks, if the node has it. Wallets need it to notice that another has taken its nonce.
+     * One that the node has in a block above the tip is shown as pending, since no client may see that block yet.
+     */
+    Optional<CallOutcome> pending(Call call, BlockName tip) throws InterruptedException {
+        return ask(new RpcCall(call.method(), call.params()), POOL_PATIENCE)
+                .map(reply -> reply.path("result"))
+                .filter(found -> found.isObject() && !isAtOrBelow(found.path("blockNumber"), tip))
+                .map(found -> new CallOutcome("result", asPending(found.asObject()), false));
+    }
+
+    private static boolean isAtOrBelow(JsonNode height, BlockName tip) {
+        try {
+            return height.isString() && Quantity.parseLong(height.stringValue()) <= tip.height();
+        } catch (IllegalArgumentException malformed) {
+            return true;
+        }
+    }
+
+    private static JsonNode asPending(ObjectNode transaction) {
+        return transaction
+                .putNull("blockHash")
+                .putNull("blockNumber")
+                .putNull("transactionIndex")
+                .without("blockTimestamp");
+    }
+
+    private Optional<JsonNode> ask(RpcCall call, Duration patience) throws InterruptedException {
+        return node.call(call, startNanos + patience.toNanos());
+    }
+
+    private static RefusalException noAnswer() {
+        return new RefusalException(NO_ANSWER);
+    }
+}

@@ -1,0 +1,239 @@
+package tipfleet.serving.upstream;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.BlockName;
+import tipfleet.serving.rpc.Request;
+import tipfleet.serving.rpc.Request.Call;
+import tipfleet.serving.rpc.Request.Entry;
+import tipfleet.serving.rpc.Request.Malformed;
+import tipfleet.serving.upstream.NodeCalls.CallOutcome;
+import tipfleet.serving.upstream.UpstreamMethods.Destination;
+import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A JSON-RPC request that needs the upstream node. The replicas are asked first, in one batch that has their own calls
+ * and finds the block of each pinned call. So one tip stands behind all of them, and it was the tip while the client
+ * waited (P2):
+ *
+ * <pre>
+ * the client    [eth_getBalance(A), eth_call(C, "latest"), eth_getCode(D, "safe")]
+ * the replicas  [eth_getBalance(A), eth_blockNumber,       eth_getBlockByNumber("safe")]     at tip T; S is safe
+ * the node                          eth_call(C, hash of T) eth_getCode(D, hash of S)
+ * </pre>
+ */
+final class SplitRequest {
+    private static final JsonMapper JSON = JsonMapper.shared();
+    private static final int CALLS_AT_ONCE = 8;
+    private static final int MAX_NODE_BYTES = 2 * UpstreamNode.MAX_REPLY_BYTES;
+    private static final int INVALID_PARAMS = -32602;
+    private static final int NOT_FOUND = -32001;
+    private static final int TOO_LARGE = -32003;
+    private static final String LATEST = "eth_blockNumber";
+
+    /** Posts a batch to the replicas, or throws {@link RefusalException}. */
+    interface Replicas {
+        ReplicaReplies post(byte[] batch) throws InterruptedException;
+    }
+
+    /** The body is empty if all the calls were notifications. The tip is null if any reply depends on more. */
+    @SuppressWarnings("ArrayRecordComponent") // It is only written out.
+    record Merged(@Nullable TipName tip, byte[] body) {}
+
+    /** An entry, and the place in the replicas' batch of what they are asked about it, if anything. */
+    private record Step(
+            Entry entry, Destination destination, @Nullable Integer place) {}
+
+    /** The outcome is null if the replicas' reply stands. */
+    private record Done(Step step, @Nullable CallOutcome outcome) {}
+
+    private final boolean batch;
+    private final List<Step> steps = new ArrayList<>();
+    private final ArrayNode forReplicas = JSON.createArrayNode();
+    private final Map<JsonNode, Integer> blockLookUps = new HashMap<>();
+
+    SplitRequest(Request request) {
+        batch = request.batch();
+        request.entries().forEach(this::plan);
+    }
+
+    boolean has(Destination destination) {
+        return steps.stream().anyMatch(step -> step.destination() == destination);
+    }
+
+    Merged answer(Replicas replicas, UpstreamNode node) throws InterruptedException {
+        ReplicaReplies local = forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas));
+        NodeCalls calls = new NodeCalls(node);
+        boolean sends = steps.stream()
+                .anyMatch(step ->
+                        step.entry() instanceof Call call && call.method().equals(UpstreamMethods.SEND));
+        ResponseBody body = new ResponseBody(local);
+        // A sender's transactions must reach the node in the order of their nonces.
+        steps.stream()
+                .gather(Gatherers.mapConcurrent(
+                        sends ? 1 : CALLS_AT_ONCE, step -> new Done(step, run(step, local, calls, !sends))))
+                .forEachOrdered(body::add);
+        return body.finish();
+    }
+
+    private void plan(Entry entry) {
+        if (!(entry instanceof Call call)) {
+            steps.add(new Step(entry, Destination.LOCAL, null));
+            return;
+        }
+        Destination destination = UpstreamMethods.of(call.method(), call.params());
+        if (destination == Destination.PASSED) {
+            steps.add(new Step(call, destination, null));
+        } else if (call.isNotification()) {
+            // A read whose answer nobody wants.
+            return;
+        } else if (destination == Destination.PINNED) {
+            JsonNode lookUp = blockLookUp(call.params().path(UpstreamMethods.blockPlace(call.method())));
+            steps.add(new Step(call, destination, blockLookUps.computeIfAbsent(lookUp, this::ask)));
+        } else {
+            ObjectNode own = envelope(call.id()).put("method", call.method());
+            steps.add(new Step(
+                    call, destination, ask(call.params().isMissingNode() ? own : own.set("params", call.params()))));
+        }
+    }
+
+    private int ask(JsonNode call) {
+        forReplicas.add(call);
+        return forReplicas.size() - 1;
+    }
+
+    /** The call that finds a block named as EIP-1898 allows. Any call at all finds the tip. */
+    private static JsonNode blockLookUp(JsonNode block) {
+        ObjectNode call = envelope(JSON.valueToTree(0));
+        JsonNode name = block.hasNonNull("blockHash")
+                ? block.path("blockHash")
+                : block.hasNonNull("blockNumber") ? block.path("blockNumber") : block;
+        if (name.isMissingNode() || name.isNull() || name.stringValue("").equals("latest")) {
+            return call.put("method", LATEST);
+        }
+        boolean isHash = name.stringValue("").length() == 2 + 2 * Hash.BYTES;
+        call.put("method", isHash ? "eth_getBlockByHash" : "eth_getBlockByNumber");
+        call.putArray("params").add(name).add(false);
+        return call;
+    }
+
+    private static @Nullable CallOutcome run(
+            Step step, @Nullable ReplicaReplies local, NodeCalls calls, boolean mayRefuse) {
+        try {
+            return switch (step.entry()) {
+                case Malformed malformed -> CallOutcome.error(malformed.code(), malformed.message(), true);
+                case Call call ->
+                    switch (step.destination()) {
+                        case LOCAL -> null;
+                        case LOCAL_OR_POOL -> orPool(call, reply(step, local), requireNonNull(local), calls);
+                        case PINNED -> pinned(call, reply(step, local), requireNonNull(local), calls);
+                        case PASSED -> calls.passed(call, mayRefuse);
+                    };
+            };
+        } catch (RefusalException e) {
+            if (mayRefuse) {
+                throw e;
+            }
+            return CallOutcome.error(-32005, e.refused.message(), false);
+        } catch (InterruptedException e) {
+            // Another call of the request has been refused, or the gateway is stopping.
+            throw new CancellationException();
+        }
+    }
+
+    private static @Nullable CallOutcome orPool(Call call, byte[] reply, ReplicaReplies local, NodeCalls calls)
+            throws InterruptedException {
+        boolean notFound = reply.length < UpstreamNode.MAX_REPLY_BYTES
+                && JSON.readTree(reply).path("result").isNull();
+        return notFound ? calls.pending(call, local.tip().block()).orElse(null) : null;
+    }
+
+    private static CallOutcome pinned(Call call, byte[] lookUp, ReplicaReplies local, NodeCalls calls)
+            throws InterruptedException {
+        if (!call.params().isArray() || call.params().size() < UpstreamMethods.blockPlace(call.method())) {
+            return CallOutcome.error(INVALID_PARAMS, "too few arguments", true);
+        }
+        JsonNode reply = JSON.readTree(lookUp);
+        JsonNode found = reply.path("result");
+        if (reply.has("error")) {
+            return CallOutcome.of(reply, true);
+        }
+        if (found.isNull()) {
+            return CallOutcome.error(NOT_FOUND, "that block is not on the tip's chain", true);
+        }
+        BlockName tip = local.tip().block();
+        BlockName block = found.isObject()
+                ? new BlockName(
+                        Quantity.parseLong(found.path("number").stringValue()),
+                        Hash.parse(found.path("hash").stringValue()))
+                : tip;
+        return calls.pinned(call, block, tip);
+    }
+
+    private static byte[] reply(Step step, @Nullable ReplicaReplies local) {
+        return requireNonNull(local).replies().get(requireNonNull(step.place()));
+    }
+
+    private static ObjectNode envelope(JsonNode id) {
+        return JSON.createObjectNode().put("jsonrpc", "2.0").set("id", id);
+    }
+
+    /** Joins the replies, in the order of the calls. */
+    private final class ResponseBody {
+        private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+        private final @Nullable ReplicaReplies local;
+        private boolean ofTip = true;
+        private long nodeBytes;
+
+        ResponseBody(@Nullable ReplicaReplies local) {
+            this.local = local;
+        }
+
+        void add(Done done) {
+            if (done.step().entry().isNotification()) {
+                return;
+            }
+            if (batch) {
+                out.write(out.size() == 0 ? '[' : ',');
+            }
+            CallOutcome outcome = done.outcome();
+            if (outcome == null) {
+                out.writeBytes(reply(done.step(), local));
+                return;
+            }
+            ofTip &= outcome.ofTip();
+            JsonNode id = done.step().entry().id();
+            byte[] bytes = render(id, outcome);
+            nodeBytes += bytes.length;
+            out.writeBytes(
+                    nodeBytes <= MAX_NODE_BYTES
+                            ? bytes
+                            : render(id, CallOutcome.error(TOO_LARGE, "the batch's results are too large", true)));
+        }
+
+        Merged finish() {
+            if (batch && out.size() > 0) {
+                out.write(']');
+            }
+            return new Merged(ofTip && local != null ? local.tip() : null, out.toByteArray());
+        }
+
+        private static byte[] render(JsonNode id, CallOutcome outcome) {
+            return JSON.writeValueAsBytes(envelope(id).set(outcome.member(), outcome.value()));
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package tipfleet.serving.upstream;
+
+import io.netty.channel.EventLoop;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Refused;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Loops;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.answer.TipName;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.api.Status;
+import tipfleet.serving.rpc.Request;
+import tipfleet.serving.upstream.SplitRequest.Merged;
+import tipfleet.serving.upstream.UpstreamMethods.Destination;
+
+/** A gateway's upstream node. A request that needs it gets a virtual thread; all others stay on their event loop. */
+public final class Upstream implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
+    private static final int MAX_REQUESTS = 128;
+    private static final Refused BUSY = new Refused("upstream", "too many requests wait for the upstream node; retry");
+
+    private final UpstreamNode node;
+    private final Semaphore slots = new Semaphore(MAX_REQUESTS);
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    public Upstream(URI url) {
+        node = new UpstreamNode(url);
+    }
+
+    /** The backend for one loop, which leaves to {@code replicas} whatever they can answer. */
+    public Backend inFrontOf(Backend replicas, EventLoop loop) {
+        return new SplittingBackend(replicas, loop);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        node.close();
+    }
+
+    private final class SplittingBackend implements Backend {
+        private final Backend replicas;
+        private final EventLoop loop;
+
+        SplittingBackend(Backend replicas, EventLoop loop) {
+            this.replicas = replicas;
+            this.loop = loop;
+        }
+
+        @Override
+        public void answer(Call call, Recipient recipient) {
+            boolean fromClient = call.position().isEmpty() || call.position().equals(RpcHandler.IN_PARTS);
+            if (call.isRpc()
+                    && fromClient
+                    && UpstreamMethods.mayNeedNode(call.body().array())) {
+                threads.execute(() -> onLoop(outcome(call, recipient)));
+            } else {
+                replicas.answer(call, recipient);
+            }
+        }
+
+        @Override
+        public boolean ready() {
+            return replicas.ready();
+        }
+
+        @Override
+        public boolean ledgerLost() {
+            return replicas.ledgerLost();
+        }
+
+        @Override
+        public void release() {
+            replicas.release();
+        }
+
+        /** Does the waiting, and returns what is left for the loop to do. */
+        private Runnable outcome(Call call, Recipient recipient) {
+            SplitRequest request = new SplitRequest(Request.parse(call.body().array()));
+            boolean needsNode = request.has(Destination.PINNED) || request.has(Destination.PASSED);
+            if (!(needsNode || request.has(Destination.LOCAL_OR_POOL)) || !slots.tryAcquire()) {
+                // A node that hangs must not take away what the replicas can answer.
+                return needsNode ? () -> recipient.refused(BUSY) : () -> replicas.answer(call, recipient);
+            }
+            try {
+                Merged merged = request.answer(batch -> post(batch, recipient), node);
+                Status status = merged.body().length == 0 ? Status.NO_CONTENT : Status.OK;
+                return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));
+            } catch (RefusalException e) {
+                return () -> recipient.refused(e.refused);
+            } catch (InterruptedException e) {
+                return () -> recipient.refused(Refusals.STOPPING);
+            } catch (RuntimeException e) {
+                LOG.error("a request for the upstream node failed", e);
+                return () -> recipient.refused(Refusals.FAILED);
+            } finally {
+                slots.release();
+            }
+        }
+
+        private ReplicaReplies post(byte[] batch, Recipient client) throws InterruptedException {
+            if (!client.isWaiting()) {
+                throw new RefusalException(Refusals.HUNG_UP);
+            }
+            AwaitedAnswer awaited = new AwaitedAnswer();
+            onLoop(() -> replicas.answer(Call.rpc(batch), awaited));
+            return awaited.get();
+        }
+
+        private void onLoop(Runnable task) {
+            Loops.offer(loop, Lifecycle.orCrash(task));
+        }
+    }
+
+    /** It never stops waiting, since a cancelled call has no outcome, and its thread would keep its slot for ever. */
+    private static final class AwaitedAnswer implements Recipient {
+        private record Given(@Nullable TipName tip, Answer answer) {}
+
+        private final CompletableFuture<Given> given = new CompletableFuture<>();
+
+        @Override
+        public boolean isWaiting() {
+            return true;
+        }
+
+        @Override
+        public void answered(@Nullable TipName tip, Answer answer) {
+            given.complete(new Given(tip, answer.copy()));
+        }
+
+        @Override
+        public void refused(Refused refused) {
+            given.completeExceptionally(new RefusalException(refused));
+        }
+
+        ReplicaReplies get() throws InterruptedException {
+            try {
+                Given answer = given.get();
+                if (answer.tip() == null || answer.answer().status() != Status.OK) {
+                    throw new RefusalException(Refusals.NO_REPLICA);
+                }
+                return ReplicaReplies.of(answer.tip(), answer.answer().body().array());
+            } catch (ExecutionException e) {
+                throw e.getCause() instanceof RefusalException refusal ? refusal : new IllegalStateException(e);
+            }
+        }
+    }
+}
