@@ -2,6 +2,7 @@ package tipfleet.coordinator.node;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -91,6 +92,7 @@ final class CoordinatorHost implements Replication.Listener {
     void start() {
         member().start();
         thread.execute(this::lookAtAudience);
+        thread.execute(this::pacePolls);
     }
 
     RaftMember member() {
@@ -228,6 +230,11 @@ final class CoordinatorHost implements Replication.Listener {
             ticket = null;
             post(now -> coordinator.polled(result.tip(), now));
         }
+    }
+
+    private void pacePolls() {
+        traffic.pollPacing.endWindow(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+        thread.schedule(this::pacePolls, PollPacing.WINDOW);
     }
 
     private void lookAtAudience() {

@@ -149,6 +149,15 @@ final class CoordinatorMetrics {
                 "Messages to replicas and feeds.",
                 traffic.sent::sum);
         Metrics.counter(registry, "tipfleet_coordinator_polls_total", "Polls answered.", traffic.polls::sum);
+        GaugeWithCallback.builder()
+                .name("tipfleet_coordinator_poll_spacing_seconds")
+                .help("How far apart this node asks fronts to keep their polls. A read waits half of that on average.")
+                .labelNames("front")
+                .callback(gauge -> {
+                    gauge.call(traffic.pollPacing.gateways.spacingNanos() / 1e9, "gateway");
+                    gauge.call(traffic.pollPacing.replicas.spacingNanos() / 1e9, "replica");
+                })
+                .register(registry);
         Metrics.counter(
                 registry, "tipfleet_coordinator_quorum_rounds_total", "Quorum rounds begun.", traffic.rounds::sum);
         Metrics.counter(

@@ -45,8 +45,9 @@ final class FleetLinks {
         this.book = book;
         this.traffic = traffic;
         String self = host.member().group().self();
-        this.replicaPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic);
-        this.gatewayPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic);
+        PollPacing pacing = traffic.pollPacing;
+        this.replicaPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic, pacing.replicas);
+        this.gatewayPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic, pacing.gateways);
     }
 
     List<Service.Offer<?, ?>> offers() {

@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.Timing;
 import tipfleet.protocol.poll.PollAnswer;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.runtime.control.AddressBook;
@@ -20,19 +19,14 @@ import tipfleet.runtime.net.LinkHandler;
  *
  */
 final class PollResponder implements LinkHandler<Long, ForPoller> {
-    /** A front counts as active in each such stretch of time in which it polls. */
-    private static final long WINDOW = 250 * Timing.MILLISECOND;
 
     private final String self;
     private final Supplier<@Nullable PollAnswer> answer;
     private final BooleanSupplier leading;
     private final AddressBook book;
     private final Traffic traffic;
+    private final PollPacing.Fronts pacing;
     private final Map<Link<ForPoller>, Front> fronts = new ConcurrentHashMap<>();
-
-    private long window = Long.MIN_VALUE;
-    private int activeNow;
-    private volatile int activeBefore;
 
     private static final class Front {
         long window = -1;
@@ -47,7 +41,9 @@ final class PollResponder implements LinkHandler<Long, ForPoller> {
             Supplier<@Nullable PollAnswer> answer,
             BooleanSupplier leading,
             AddressBook book,
-            Traffic traffic) {
+            Traffic traffic,
+            PollPacing.Fronts pacing) {
+        this.pacing = pacing;
         this.self = self;
         this.answer = answer;
         this.leading = leading;
@@ -65,12 +61,8 @@ final class PollResponder implements LinkHandler<Long, ForPoller> {
     public void received(Link<ForPoller> link, Long poll) {
         traffic.polls.increment();
         Front front = Objects.requireNonNull(fronts.get(link));
-        long now = System.nanoTime() / WINDOW;
-        if (front.window != now) {
-            front.window = now;
-            countActive(now);
-        }
-        PollReply reply = new PollReply(answer.get(), leading.getAsBoolean(), activeBefore);
+        front.window = pacing.count(front.window);
+        PollReply reply = new PollReply(answer.get(), leading.getAsBoolean(), pacing.spacingNanos());
         boolean changed = !reply.equals(front.lastReply);
         front.lastReply = reply;
         link.send(new ForPoller(new ForPoller.Reply(poll, changed ? self : null, changed ? reply : null), List.of()));
@@ -84,14 +76,5 @@ final class PollResponder implements LinkHandler<Long, ForPoller> {
     void announceMoves() {
         ForPoller news = new ForPoller(null, book.moves());
         fronts.keySet().forEach(link -> link.send(news));
-    }
-
-    private synchronized void countActive(long now) {
-        if (now > window) {
-            activeBefore = now == window + 1 ? activeNow : 0;
-            activeNow = 0;
-        }
-        window = Math.max(window, now);
-        activeBefore = Math.max(activeBefore, ++activeNow);
     }
 }

@@ -20,7 +20,7 @@ final class PolledNode {
     private int unanswered;
     private long owingSince;
     private long answered;
-    private PollReply reply = new PollReply(null, false, 0);
+    private PollReply reply = PollReply.SILENT;
 
     PolledNode(String name) {
         this.name = name;
@@ -58,6 +58,11 @@ final class PolledNode {
     /** Whether it is a follower that can be expected to reply within this time. */
     boolean isPromptFollower(long patience, long now) {
         return linked && !reply.leading() && (unanswered == 0 || now - owingSince < patience);
+    }
+
+    /** What it has asked for, if it is among those that answer the latest polls. */
+    long wantedSpacing(long poll) {
+        return poll - answered <= MOST_UNANSWERED ? reply.spacingNanos() : 0;
     }
 
     boolean leads() {

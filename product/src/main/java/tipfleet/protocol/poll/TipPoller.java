@@ -29,6 +29,9 @@ public final class TipPoller {
     /** The followers get this long before the leader is asked too, and a poll that proves nothing is repeated. */
     private static final long PATIENCE = 3 * Timing.MILLISECOND;
 
+    /** Each poll costs the front two writes and two reads, however few requests share it. */
+    private static final long LEAST_SPACING = Timing.MILLISECOND;
+
     /** What a poller asks of its host. No method may block, or call the poller before returning. */
     public interface Host {
         /** Requests that arrive from now on need a later poll than this. Every thread must see that on return. */
@@ -47,7 +50,7 @@ public final class TipPoller {
     private final Deque<Waiting> waiting = new ArrayDeque<>();
 
     private List<AgreeingNodes> majorities = List.of();
-    private long spacing = new PollReply(null, false, 0).spacingNanos();
+    private long spacing = LEAST_SPACING;
     private long sent;
     private long sentAt = Timing.LONG_AGO;
     private long decided;
@@ -81,7 +84,10 @@ public final class TipPoller {
         if (named(node).replied(poll, reply, now)) {
             majorities = AgreeingNodes.among(nodes);
         }
-        spacing = reply.leading() && nodes.size() > 1 ? Math.max(spacing, reply.spacingNanos()) : reply.spacingNanos();
+        spacing = LEAST_SPACING;
+        for (PolledNode each : nodes) {
+            spacing = Math.max(spacing, each.wantedSpacing(sent));
+        }
         for (AgreeingNodes majority : majorities) {
             decide(majority.poll(), majority.tip());
         }
@@ -134,7 +140,7 @@ public final class TipPoller {
 
     private boolean followersSuffice(long now) {
         for (AgreeingNodes majority : majorities) {
-            if (majority.nodes().stream().allMatch(node -> node.isPromptFollower(PATIENCE, now))) {
+            if (majority.arePromptFollowers(PATIENCE, now)) {
                 return true;
             }
         }

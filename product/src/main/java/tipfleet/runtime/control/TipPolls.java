@@ -5,6 +5,7 @@ import static tipfleet.runtime.net.CredentialRole.GATEWAY;
 import static tipfleet.runtime.net.CredentialRole.REPLICA;
 
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipPoller;
@@ -24,6 +26,7 @@ import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.net.Service;
 import tipfleet.runtime.os.DeadlineTimer;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.MonotonicClock;
 
 /**
  * Runs a process's {@link TipPoller} over links to every coordinator node. Any thread may use it.
@@ -32,6 +35,14 @@ import tipfleet.runtime.os.Lifecycle;
  * call allocates, and only the first ticket for each poll wakes the polling loop.
  */
 public final class TipPolls implements AutoCloseable {
+    /**
+     * Replicas behind gateways never poll, and pings on their links were a third of their control packets. So these links are
+     * nearly silent, and one that owes a reply for too long is dialled afresh, since TCP backs off for minutes after a partition.
+     */
+    private static final Duration PING_INTERVAL = Duration.ofSeconds(30);
+
+    private static final long REDIAL_AFTER = 3 * Timing.SECOND;
+
     /**
      * A poll is just its number. Each node spaces the polls of one service by the number of fronts that use it, so a
      * monitor that asks every replica directly does not slow the gateways down.
@@ -47,7 +58,7 @@ public final class TipPolls implements AutoCloseable {
     private final SeatDialers dialers;
     private final TipPoller poller;
     private final DeadlineTimer timer;
-    private final Map<String, Link<Long>> links = new HashMap<>();
+    private final Map<String, Replies> links = new HashMap<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final AtomicLong wanted = new AtomicLong();
     private final Runnable wake;
@@ -100,7 +111,9 @@ public final class TipPolls implements AutoCloseable {
     }
 
     private static Service<Long, ForPoller> service(String name) {
-        return Service.of(name, Long.class, ForPoller.class, 1 << 16).dialledBy(REPLICA, GATEWAY, COORDINATOR);
+        return Service.of(name, Long.class, ForPoller.class, 1 << 16)
+                .pingedEvery(PING_INTERVAL)
+                .dialledBy(REPLICA, GATEWAY, COORDINATOR);
     }
 
     private TipPolls dial() {
@@ -116,9 +129,9 @@ public final class TipPolls implements AutoCloseable {
 
         @Override
         public void ask(String node, long poll) {
-            Link<Long> link = links.get(node);
-            if (link != null) {
-                link.send(poll);
+            Replies replies = links.get(node);
+            if (replies != null) {
+                replies.ask(poll);
             }
         }
 
@@ -132,21 +145,36 @@ public final class TipPolls implements AutoCloseable {
     /** Hears the node at one address. It has one link at a time, on which the first reply is given in full. */
     private final class Replies implements LinkHandler<ForPoller, Long> {
         private final String seat;
+        private @Nullable Link<Long> link;
         private @Nullable PollReply lastReply;
+        private long owingSince = Timing.NEVER;
 
         Replies(String seat) {
             this.seat = seat;
         }
 
+        void ask(long poll) {
+            long now = MonotonicClock.nanos();
+            owingSince = Math.min(owingSince, now);
+            if (link != null && now - owingSince < REDIAL_AFTER) {
+                link.send(poll);
+            } else if (link != null) {
+                // Later, since closing calls the poller back.
+                loop.execute(link::close);
+            }
+        }
+
         @Override
-        public void opened(Link<Long> link) {
+        public void opened(Link<Long> opened) {
+            link = opened;
             lastReply = null;
-            links.put(seat, link);
+            owingSince = Timing.NEVER;
+            links.put(seat, this);
             timer.run(now -> poller.linkChanged(seat, true, now));
         }
 
         @Override
-        public void received(Link<Long> link, ForPoller downlink) {
+        public void received(Link<Long> from, ForPoller downlink) {
             ForPoller.Reply message = downlink.message();
             if (message == null) {
                 if (book.learn(downlink.moves())) {
@@ -158,14 +186,15 @@ public final class TipPolls implements AutoCloseable {
                 lastReply = seat.equals(message.node()) ? message.changed() : misplaced(message.node());
             }
             PollReply reply = lastReply;
-            if (reply != null && link.equals(links.get(seat))) {
+            owingSince = Timing.NEVER;
+            if (reply != null && equals(links.get(seat))) {
                 timer.run(now -> poller.replied(seat, message.poll(), reply, now));
             }
         }
 
         @Override
-        public void closed(Link<Long> link) {
-            if (links.remove(seat, link)) {
+        public void closed(Link<Long> closed) {
+            if (links.remove(seat, this)) {
                 timer.run(now -> poller.linkChanged(seat, false, now));
             }
         }
@@ -175,7 +204,7 @@ public final class TipPolls implements AutoCloseable {
             if (lastReply == null) {
                 LOG.warn("ignoring the coordinator node at {}: it is {}, not {}", book.endpoint(seat), node, seat);
             }
-            return new PollReply(null, false, 0);
+            return PollReply.SILENT;
         }
     }
 }

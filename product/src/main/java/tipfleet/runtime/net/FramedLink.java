@@ -21,9 +21,9 @@ import tipfleet.runtime.os.Lifecycle;
 /** A link after its handshake: frames of a 4-byte length and CBOR. An empty frame says only "still here". */
 final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implements Link<O> {
     private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
-    private static final long PING_MILLIS = 1000;
+
     // TCP backs off for minutes during a partition. Dialling afresh makes the link work as soon as it heals.
-    private static final long SILENCE_MILLIS = 3500;
+    private static final double SILENT_PINGS = 3.5;
 
     private final Channel channel;
     private final Codec<I> in;
@@ -38,13 +38,16 @@ final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implem
         this.handler = handler;
     }
 
-    static <I, O> void install(Channel channel, Codec<I> in, Codec<O> out, int maxBytes, LinkHandler<I, O> handler) {
+    static <I, O> void install(
+            Channel channel, Codec<I> in, Codec<O> out, Service<?, ?> service, LinkHandler<I, O> handler) {
+        int maxBytes = service.maxMessageBytes();
+        long pingMillis = service.pingInterval().toMillis();
         FramedLink<I, O> link = new FramedLink<>(channel, in, out, handler);
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxBytes, 2 * maxBytes));
         channel.pipeline()
                 .addLast(
                         new FlushConsolidationHandler(256, true),
-                        new IdleStateHandler(SILENCE_MILLIS, PING_MILLIS, 0, TimeUnit.MILLISECONDS),
+                        new IdleStateHandler((long) (SILENT_PINGS * pingMillis), pingMillis, 0, TimeUnit.MILLISECONDS),
                         new LengthFieldBasedFrameDecoder(maxBytes, 0, Integer.BYTES, 0, Integer.BYTES),
                         link);
         Lifecycle.orCrash(() -> handler.opened(link)).run();

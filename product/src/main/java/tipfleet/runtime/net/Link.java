@@ -8,7 +8,7 @@ public interface Link<M> {
      */
     void send(M message);
 
-    /** For how long nothing has come from the far end, which sends something at least each second. For any thread. */
+    /** For how long nothing has come from the far end, which sends something at least once in each ping interval. For any thread. */
     long silentNanos();
 
     /** Closes the connection, after what was sent so far. The end that dialled it will dial again. */

@@ -1,5 +1,6 @@
 package tipfleet.runtime.net;
 
+import java.time.Duration;
 import java.util.Set;
 
 /**
@@ -7,6 +8,7 @@ import java.util.Set;
  *
  * @param name ends in the wire format's version, such as {@code raft/1}; 16 ASCII characters at most
  * @param maxMessageBytes also bounds what a link may have queued
+ * @param pingInterval how often each end of an idle link shows that it is there. After 3.5 of them with nothing heard, it closes
  * @param listener the role that the listening end's certificate must have
  * @param diallers the roles that the dialling end's may have
  */
@@ -15,6 +17,7 @@ public record Service<U, D>(
         Codec<U> up,
         Codec<D> down,
         int maxMessageBytes,
+        Duration pingInterval,
         CredentialRole listener,
         Set<CredentialRole> diallers) {
 
@@ -22,15 +25,25 @@ public record Service<U, D>(
     public static <U, D> Service<U, D> of(String name, Class<U> up, Class<D> down, int maxMessageBytes) {
         CredentialRole coordinator = CredentialRole.COORDINATOR;
         return new Service<>(
-                name, new Codec<>(up), new Codec<>(down), maxMessageBytes, coordinator, Set.of(coordinator));
+                name,
+                new Codec<>(up),
+                new Codec<>(down),
+                maxMessageBytes,
+                Duration.ofSeconds(1),
+                coordinator,
+                Set.of(coordinator));
     }
 
     public Service<U, D> dialledBy(CredentialRole... roles) {
-        return new Service<>(name, up, down, maxMessageBytes, listener, Set.of(roles));
+        return new Service<>(name, up, down, maxMessageBytes, pingInterval, listener, Set.of(roles));
     }
 
     public Service<U, D> offeredBy(CredentialRole role) {
-        return new Service<>(name, up, down, maxMessageBytes, role, diallers);
+        return new Service<>(name, up, down, maxMessageBytes, pingInterval, role, diallers);
+    }
+
+    public Service<U, D> pingedEvery(Duration interval) {
+        return new Service<>(name, up, down, maxMessageBytes, interval, listener, diallers);
     }
 
     /** This service as a listener offers it. */

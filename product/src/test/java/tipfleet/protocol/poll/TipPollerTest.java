@@ -24,7 +24,7 @@ class TipPollerTest implements TipPoller.Host {
     private final List<String> asked = new ArrayList<>();
     private final List<PollResult> results = new ArrayList<>();
     private long now;
-    private int fronts = 1;
+    private long spacingMicros;
 
     @BeforeEach
     void learnWhoLeads() {
@@ -122,9 +122,9 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1000", "20, 1000", "400, 50", "1000, 20"})
-    void pollsFollowTheNumberOfFrontsAndNotOfRequests(int activeFronts, int pollsASecond) {
-        fronts = activeFronts;
+    @CsvSource({"0, 1000", "1000, 1000", "20000, 50", "50000, 20"})
+    void pollsFollowTheNodesWishAndNotTheRateOfRequests(long wishedMicros, int pollsASecond) {
+        spacingMicros = wishedMicros;
         for (long end = now + SECOND; now < end; runFor(50_000)) {
             long poll = request() - 1;
             reply("A", poll, T0);
@@ -145,7 +145,7 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     private PollReply answer(TipId tip, StartNumbers numbers, boolean leading) {
-        return new PollReply(new PollAnswer(tip, numbers), leading, fronts);
+        return new PollReply(new PollAnswer(tip, numbers), leading, 1_000 * spacingMicros);
     }
 
     private void runFor(long nanos) {
