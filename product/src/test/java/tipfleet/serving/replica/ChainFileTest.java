@@ -18,7 +18,7 @@ import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.RandomBlocks;
-import tipfleet.storage.store.Archive;
+import tipfleet.storage.store.BlockExport;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
 
@@ -84,7 +84,7 @@ class ChainFileTest {
         store.discard(served.hash());
 
         assertThat(store.has(served.hash())).isFalse();
-        assertThat(Archive.in(data).block(served.hash())).isEqualTo(block);
+        assertThat(BlockExport.from(data, null).block(served.hash())).isEqualTo(block);
     }
 
     private ChainFile open(Path file) throws IOException {
