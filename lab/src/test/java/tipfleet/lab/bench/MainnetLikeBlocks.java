@@ -28,7 +28,8 @@ final class MainnetLikeBlocks {
     private final Random random = new Random(1);
 
     Block child(long height, Hash parent) {
-        List<Transaction> transactions = IntStream.range(0, TRANSACTIONS).mapToObj(this::transaction).toList();
+        List<Transaction> transactions =
+                IntStream.range(0, TRANSACTIONS).mapToObj(this::transaction).toList();
         List<Account> accounts = transactions.stream()
                 .map(each -> new Account(each.from(), amount(), each.nonce()))
                 .toList();
@@ -44,7 +45,8 @@ final class MainnetLikeBlocks {
         String logs = IntStream.range(0, 1 + index % 4)
                 .mapToObj(i -> """
                         {"address":"%s","data":"%s","logIndex":"0x%x","topics":["%s","%s","%s"]}\
-                        """.formatted(index == 100 ? TOKEN : hex(20), hex(32), 4 * index + i, hex(32), hex(32), hex(32)))
+                        """.formatted(
+                                index == 100 ? TOKEN : hex(20), hex(32), 4 * index + i, hex(32), hex(32), hex(32)))
                 .collect(Collectors.joining(","));
         String member = """
                 {"logs":[%s],"receipt":{"contractAddress":null,"cumulativeGasUsed":"0x5208","effectiveGasPrice":"0x3b9aca07",\

@@ -49,7 +49,8 @@ final class RouteCosts {
     private record Server(URI url, List<ProcessHandle> processes) {
         long cpuNanos() {
             return processes.stream()
-                    .mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toNanos())
+                    .mapToLong(process ->
+                            process.info().totalCpuDuration().orElseThrow().toNanos())
                     .sum();
         }
     }
@@ -67,7 +68,8 @@ final class RouteCosts {
                 servers.add(new Server(url(gateway), List.of(process(gateway), process(replica))));
             }
         }
-        System.out.println("Microseconds, for each fleet's replica and then through its gateway: " + servers.stream().map(Server::url).toList());
+        System.out.println("Microseconds, for each fleet's replica and then through its gateway: "
+                + servers.stream().map(Server::url).toList());
         for (Kind kind : kinds(blocks)) {
             if (Pattern.compile(args[0]).matcher(kind.name()).find()) {
                 System.out.println(row(kind, servers));
@@ -80,7 +82,9 @@ final class RouteCosts {
         double[][] micros = new double[servers.size()][ROUNDS];
         for (int i = 0; i < servers.size(); i++) {
             HttpResponse<String> first = HTTP.send(request(kind, servers.get(i)), BodyHandlers.ofString());
-            sizes[i] = first.statusCode() == 200 && !first.body().contains("\"error\"") ? first.body().length() : 0;
+            sizes[i] = first.statusCode() == 200 && !first.body().contains("\"error\"")
+                    ? first.body().length()
+                    : 0;
         }
         int largest = Arrays.stream(sizes).max().orElseThrow();
         // The first round warms the compiler, and the next takes its place.
@@ -91,7 +95,8 @@ final class RouteCosts {
         }
         return "| %s | %,d |".formatted(kind.name(), largest)
                 + Arrays.stream(micros)
-                        .map(rounds -> " %,.0f |".formatted(Arrays.stream(rounds).sorted().toArray()[ROUNDS / 2]))
+                        .map(rounds -> " %,.0f |"
+                                .formatted(Arrays.stream(rounds).sorted().toArray()[ROUNDS / 2]))
                         .collect(Collectors.joining());
     }
 
@@ -110,7 +115,8 @@ final class RouteCosts {
         long cpuNanos = server.cpuNanos();
         int answers = 0;
         try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Integer> each : clients.invokeAll(Collections.nCopies(kind.name().contains("large") ? 1 : 8, client))) {
+            for (Future<Integer> each :
+                    clients.invokeAll(Collections.nCopies(kind.name().contains("large") ? 1 : 8, client))) {
                 answers += each.get();
             }
         }
@@ -125,7 +131,10 @@ final class RouteCosts {
         String sender = "'" + one.from() + "'";
         String first = "'0x" + Long.toHexString(full.height()) + "'";
         String range = "{'fromBlock':'0x" + Long.toHexString(full.height() + 1) + "','address':'%s'}";
-        String addresses = tip.transactions().stream().limit(100).map(each -> "address=" + each.from()).collect(Collectors.joining("&"));
+        String addresses = tip.transactions().stream()
+                .limit(100)
+                .map(each -> "address=" + each.from())
+                .collect(Collectors.joining("&"));
         String search = call("eth_getLogs", "{'address':'" + MainnetLikeBlocks.TOKEN + "'}");
         return List.of(
                 get("tip", "/v1/tip"),
@@ -155,18 +164,27 @@ final class RouteCosts {
                 rpc("eth_getBlockByNumber", ", large, hashes", first + ",false"),
                 rpc("eth_getBlockByNumber", ", large, transactions", first + ",true"),
                 rpc("eth_getBlockReceipts", ", large", first),
-                new Kind("large batch of 1,000 balances", "/rpc", Collections.nCopies(1_000, call("eth_getBalance", sender)).toString()),
-                new Kind("large batch of 100 searches", "/rpc", Collections.nCopies(100, search).toString()));
+                new Kind(
+                        "large batch of 1,000 balances",
+                        "/rpc",
+                        Collections.nCopies(1_000, call("eth_getBalance", sender))
+                                .toString()),
+                new Kind(
+                        "large batch of 100 searches",
+                        "/rpc",
+                        Collections.nCopies(100, search).toString()));
     }
 
     /** A full-size block of the synthetic ledger, and then Ethereum's kind. */
     private static List<Block> blocks() {
-        var synthetic = new SyntheticLedger(LedgerSettings.of(1, 25_000_000, Duration.ofSeconds(2)).withForkPercent(0));
+        var synthetic = new SyntheticLedger(
+                LedgerSettings.of(1, 25_000_000, Duration.ofSeconds(2)).withForkPercent(0));
         synthetic.next();
         List<Block> blocks = new ArrayList<>(List.of(synthetic.next().toBlock()));
         MainnetLikeBlocks ethereum = new MainnetLikeBlocks();
         while (blocks.size() <= ETHEREUM_BLOCKS) {
-            blocks.add(ethereum.child(blocks.getLast().height() + 1, blocks.getLast().hash()));
+            blocks.add(ethereum.child(
+                    blocks.getLast().height() + 1, blocks.getLast().hash()));
         }
         return blocks;
     }
@@ -204,7 +222,11 @@ final class RouteCosts {
     }
 
     private static JsonNode node(JsonNode fleet, String role) {
-        return fleet.get("nodes").valueStream().filter(node -> node.get("role").asString().equals(role)).findFirst().orElse(null);
+        return fleet.get("nodes")
+                .valueStream()
+                .filter(node -> node.get("role").asString().equals(role))
+                .findFirst()
+                .orElse(null);
     }
 
     private static URI url(JsonNode node) {

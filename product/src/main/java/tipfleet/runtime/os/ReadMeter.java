@@ -1,5 +1,6 @@
 package tipfleet.runtime.os;
 
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -18,6 +19,11 @@ public abstract class ReadMeter {
         if (CURRENT.isBound()) {
             CURRENT.get().charged(bytes);
         }
+    }
+
+    /** What {@link #charge} does on this thread, for other threads that read for the same query. */
+    public static LongConsumer current() {
+        return CURRENT.isBound() ? CURRENT.get()::charged : _ -> {};
     }
 
     /** Runs the query on this thread, with its reads charged to this meter. */

@@ -72,6 +72,11 @@ public final class JsonOut {
         return raw(json.array(), json.offset(), json.length());
     }
 
+    /** What another has written, from that index on. */
+    public JsonOut rawFrom(JsonOut other, int from) {
+        return raw(other.bytes, from, other.length - from);
+    }
+
     private JsonOut raw(byte[] json, int offset, int count) {
         int at = claim(count);
         System.arraycopy(json, offset, bytes, at, count);

@@ -1,9 +1,10 @@
 package tipfleet.serving.api;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -13,6 +14,7 @@ import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.Cursor.ListName;
 import tipfleet.storage.ethereum.JsonSpan;
 import tipfleet.storage.ethereum.TransactionMember;
+import tipfleet.storage.history.OverlappedReads;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -88,11 +90,15 @@ public final class Queries {
     }
 
     private static List<Account> accounts(List<Address> addresses, BlockHeader block, Snapshot snapshot) {
-        List<Account> accounts = new ArrayList<>(addresses.size());
-        for (Address address : addresses) {
-            accounts.add(snapshot.account(address, block.height()));
-        }
-        return accounts;
+        Function<Address, Account> read = address -> snapshot.account(address, block.height());
+        return block.equals(snapshot.header()) ? addresses.stream().map(read).toList() : overlapped(addresses, read);
+    }
+
+    /** The results that are not null, of reads that are small whatever the ledger holds. */
+    private static <T, R> List<R> overlapped(List<T> items, Function<T, @Nullable R> read) {
+        return OverlappedReads.each(items, Integer.MAX_VALUE, read).stream()
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private Answer blocks(Route.Blocks query, Snapshot snapshot) {
@@ -100,14 +106,14 @@ public final class Queries {
         long newest =
                 cursor == null ? snapshot.header().height() : cursor.block().height() - 1;
         Page<BlockHeader> page = new Page<>(query.limit(), _ -> 0);
-        for (long height = query.heights().highestUpTo(newest);
-                height > query.heights().after();
-                height--) {
-            BlockHeader block = snapshot.block(height);
-            if (block == null || !page.offer(block)) {
-                break;
-            }
-        }
+        List<Long> heights = LongStream.iterate(
+                        query.heights().highestUpTo(newest),
+                        height -> height > query.heights().after(),
+                        height -> height - 1)
+                .limit(query.limit() + 1L)
+                .boxed()
+                .toList();
+        overlapped(heights, height -> snapshot.block(height)).forEach(page::offer);
         Cursor next = page.next(last -> new Cursor(ListName.BLOCKS, BlockName.of(last), 0));
         return ok(bodies.headers(snapshot.header(), page.items(), next));
     }

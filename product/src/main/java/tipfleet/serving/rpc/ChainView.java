@@ -48,6 +48,23 @@ final class ChainView {
         this.snapshot = at.snapshot();
     }
 
+    ChainView withFreshBudgets() {
+        return new ChainView(at, resumed);
+    }
+
+    /** Whether what the other has read would fit in what is left here. */
+    boolean hasRoomFor(ChainView other) {
+        return blocksScanned + other.blocksScanned <= MAX_BLOCKS_SCANNED
+                && transactionsRead + other.transactionsRead <= MAX_TRANSACTIONS_READ
+                && bytesRead + other.bytesRead <= MAX_BYTES_READ;
+    }
+
+    void add(ChainView other) {
+        blocksScanned += other.blocksScanned;
+        transactionsRead += other.transactionsRead;
+        bytesRead += other.bytesRead;
+    }
+
     BlockHeader tip() {
         return snapshot.header();
     }

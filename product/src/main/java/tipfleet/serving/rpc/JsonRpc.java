@@ -2,6 +2,7 @@ package tipfleet.serving.rpc;
 
 import static tipfleet.serving.rpc.RpcException.Code.REFUSED;
 
+import java.util.List;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.api.Status;
@@ -36,10 +37,7 @@ public final class JsonRpc implements RpcHandler {
                 part == null ? null : admitted.snapshot().block(part.block().height()));
         BlockScan scan = new BlockScan(chain, replies.results, !position.isEmpty() && !request.batch(), part);
         try {
-            Reply reply = answer(
-                    request,
-                    new Methods(chain, replies.results, scan, request.entries().size() == 1),
-                    replies);
+            Reply reply = answer(request, chain, scan, replies);
             return part != null && replies.hasFailure() ? UNFINISHED : reply;
         } catch (Part.Ended ended) {
             return new Reply(
@@ -49,20 +47,32 @@ public final class JsonRpc implements RpcHandler {
         }
     }
 
-    private static Reply answer(Request request, Methods methods, Replies replies) {
-        boolean namesBlock = false;
-        for (Entry entry : request.entries()) {
+    private static Reply answer(Request request, ChainView chain, BlockScan scan, Replies replies) {
+        List<Entry> entries = request.entries().stream()
+                .filter(entry -> !entry.isNotification())
+                .toList();
+        Methods methods = new Methods(chain, replies.results, scan, entries.size() == 1);
+        Draft.each(entries, chain, replies.results, JsonRpc::draft, (entry, draft) -> {
             switch (entry) {
                 case Malformed malformed -> replies.error(malformed.id(), malformed.error());
-                case Call call when call.isNotification() -> {}
-                case Call call -> {
-                    replies.result(call, () -> methods.call(call.method(), call.params()));
-                    namesBlock = true;
-                }
+                case Call call ->
+                    replies.result(call, () -> {
+                        if (draft == null || !draft.tryAddTo(chain, replies.results, false)) {
+                            methods.call(call.method(), call.params());
+                        }
+                    });
             }
-        }
+        });
+        boolean namesBlock = entries.stream().anyMatch(Call.class::isInstance);
         byte[] bytes = replies.finish();
         return new Reply(bytes.length == 0 ? 204 : 200, namesBlock, bytes);
+    }
+
+    private static void draft(Entry entry, Draft draft) {
+        if (entry instanceof Call call) {
+            BlockScan scan = new BlockScan(draft.chain, draft.results, false, null);
+            new Methods(draft.chain, draft.results, scan, false).call(call.method(), call.params());
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import static tipfleet.serving.rpc.RpcException.Code.INVALID_PARAMS;
 import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
 
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -59,9 +60,17 @@ final class LogSearch {
             throw new RpcException(INVALID_PARAMS, TOO_WIDE + "at most " + MAX_RANGE + " blocks");
         }
         chain.countScannedBlocks(to - from + 1);
-        for (long height = from; height <= to; height++) {
-            search(chain.blockAt(height), from == to);
-        }
+        Draft.each(
+                LongStream.rangeClosed(from, to).boxed().toList(),
+                chain,
+                results,
+                (height, draft) ->
+                        new LogSearch(filter, draft.chain, draft.results, scan).search(chain.blockAt(height), false),
+                (height, draft) -> {
+                    if (draft == null || !draft.tryAddTo(chain, results, true)) {
+                        search(chain.blockAt(height), from == to);
+                    }
+                });
     }
 
     private void search(BlockHeader block, boolean only) {

@@ -23,9 +23,13 @@ final class Results {
         limitBytes = MAX_LONE_TRANSACTION_BYTES;
     }
 
+    boolean hasRoom(long bytes) {
+        return takenBackBytes + json.length() + bytes <= limitBytes;
+    }
+
     /** Throws unless that many more bytes would fit. */
     void requireRoom(long bytes) {
-        if (takenBackBytes + json.length() + bytes > limitBytes) {
+        if (!hasRoom(bytes)) {
             throw new RpcException(
                     TOO_LARGE,
                     "response too large: over " + (limitBytes >> 20)

@@ -1,11 +1,12 @@
 package tipfleet.storage.history;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Says whether the present thread's reads may wait for an owner or the archive, and until when. By default none may. */
 public final class SlowReads {
-    private static final ScopedValue<Long> DEADLINE_NANOS = ScopedValue.newInstance();
+    private static final ScopedValue<OptionalLong> DEADLINE_NANOS = ScopedValue.newInstance();
 
     private SlowReads() {}
 
@@ -16,11 +17,16 @@ public final class SlowReads {
      * @param deadlineNanos by {@link System#nanoTime}
      */
     public static <T> T allow(long deadlineNanos, Supplier<T> query) {
-        return ScopedValue.where(DEADLINE_NANOS, deadlineNanos).call(query::get);
+        return ScopedValue.where(DEADLINE_NANOS, OptionalLong.of(deadlineNanos)).call(query::get);
+    }
+
+    /** Runs a part of such a query with reads that may not wait after all. */
+    static <T> T forbid(Supplier<T> part) {
+        return ScopedValue.where(DEADLINE_NANOS, OptionalLong.empty()).call(part::get);
     }
 
     public static boolean areAllowed() {
-        return DEADLINE_NANOS.isBound();
+        return DEADLINE_NANOS.orElse(OptionalLong.empty()).isPresent();
     }
 
     /** Throws {@link NotCoveredException} if this thread must not wait. */
@@ -28,7 +34,7 @@ public final class SlowReads {
         if (!areAllowed()) {
             throw new NotCoveredException();
         }
-        return DEADLINE_NANOS.get();
+        return DEADLINE_NANOS.get().orElseThrow();
     }
 
     /** How long a read may still wait. Throws if it may not. */

@@ -10,11 +10,12 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.ReadMeter;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
 /** One chain of blocks, searched from end to end. Their {@code ethereum} members are in stored form. */
-record MemorySnapshot(List<Block> chain, AtomicInteger reads) implements Snapshot {
+record MemorySnapshot(List<Block> chain, AtomicInteger reads, Runnable beforeRead) implements Snapshot {
     @Override
     public BlockHeader header() {
         return chain.getLast().header();
@@ -32,6 +33,7 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads) implements Snapsho
 
     @Override
     public Bytes ethereum(BlockHeader block) {
+        beforeRead.run();
         return whole(block).ethereum();
     }
 
@@ -41,7 +43,11 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads) implements Snapsho
                 .limit(limit)
                 .mapToObj(i -> new StoredTransaction(
                         block, i, whole(block).transactions().get(i)))
-                .allMatch(stored -> reads.incrementAndGet() > 0 && wantsMore.test(stored));
+                .allMatch(stored -> {
+                    ReadMeter.charge(stored.transaction().weightBytes());
+                    reads.incrementAndGet();
+                    return wantsMore.test(stored);
+                });
     }
 
     @Override
@@ -55,6 +61,7 @@ record MemorySnapshot(List<Block> chain, AtomicInteger reads) implements Snapsho
 
     @Override
     public Account account(Address address, long height) {
+        beforeRead.run();
         return chain.reversed().stream()
                 .filter(block -> block.height() <= height)
                 .flatMap(block -> block.accounts().stream())

@@ -37,6 +37,9 @@ final class RpcFixture {
     /** How many transactions the requests so far have read. */
     final AtomicInteger reads = new AtomicInteger();
 
+    /** Runs before each read of a block's member or of an account. */
+    Runnable beforeRead = () -> {};
+
     static Hash blockHash(long height) {
         return new Hash(0xb, 0, 0, height);
     }
@@ -92,7 +95,7 @@ final class RpcFixture {
     Reply post(byte[] body) {
         // JSON-RPC reads only the marks from the tip; the block is the snapshot's.
         Tip tip = new Tip(1, null, 0, marks);
-        return new JsonRpc().answer(body, new Admitted(tip, new MemorySnapshot(chain, reads)));
+        return new JsonRpc().answer(body, new Admitted(tip, new MemorySnapshot(chain, reads, beforeRead)));
     }
 
     Reply post(String body) {

@@ -1,0 +1,66 @@
+package tipfleet.serving.rpc;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.history.OverlappedReads;
+
+/**
+ * One step of a request, such as a call of a batch or a block of a search, done ahead of its turn and with budgets of its
+ * own. That lets the steps wait for old history side by side. A draft is used only if the step would surely have passed in
+ * its turn, and otherwise the step is done again there. So the reply does not depend on what a replica has at hand (P1).
+ */
+final class Draft {
+    /** Enough to read, search and write out all the logs of a block of Ethereum's size. */
+    private static final int MOST_BYTES = 4 << 20;
+
+    final ChainView chain;
+    final Results results = new Results();
+
+    private Draft(ChainView request) {
+        this.chain = request.withFreshBudgets();
+        // So that the first item of a list gets no comma.
+        results.json.raw("[");
+    }
+
+    /** Gives each step, in order, to {@code use}, with its draft if that was small and did not fail. */
+    static <T> void each(
+            List<T> steps,
+            ChainView chain,
+            Results results,
+            BiConsumer<T, Draft> write,
+            BiConsumer<T, @Nullable Draft> use) {
+        for (int from = 0; from < steps.size(); from += OverlappedReads.AT_ONCE) {
+            List<T> next = steps.subList(from, Math.min(steps.size(), from + OverlappedReads.AT_ONCE));
+            if (steps.size() == 1 || !chain.hasRoomFor(chain.withFreshBudgets()) || !results.hasRoom(2L * MOST_BYTES)) {
+                next.forEach(step -> use.accept(step, null));
+                continue;
+            }
+            List<@Nullable Draft> drafts = OverlappedReads.each(next, MOST_BYTES, step -> {
+                Draft draft = new Draft(chain);
+                try {
+                    write.accept(step, draft);
+                    return draft;
+                } catch (RpcException _) {
+                    return null;
+                }
+            });
+            for (int i = 0; i < next.size(); i++) {
+                use.accept(next.get(i), drafts.get(i));
+            }
+        }
+    }
+
+    /** Adds what it wrote and read to the request's, if that fits. A list's items may need a comma before them. */
+    boolean tryAddTo(ChainView request, Results to, boolean listItems) {
+        // A shape asks for room before it writes, and for at most twice what it has read.
+        if (!request.hasRoomFor(chain) || !to.hasRoom(results.json.length() + 2L * MOST_BYTES)) {
+            return false;
+        }
+        request.add(chain);
+        if (results.json.length() > 1) {
+            (listItems ? to.json.separate() : to.json).rawFrom(results.json, 1);
+        }
+        return true;
+    }
+}
