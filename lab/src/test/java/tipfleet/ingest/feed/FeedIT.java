@@ -82,14 +82,15 @@ class FeedIT {
         assertThat(feed.ledger().head()).isEqualTo(head.header());
     }
 
+    /** The replicas must be dead, since a block that is pushed to a paused one waits in its socket. */
     private void publishUnsentAndKillTheFeed(Block block) throws Exception {
         for (LocalNode replica : fleet.nodes(Role.REPLICA)) {
-            replica.pause();
+            replica.kill();
         }
         feed.publish(block);
         fleet.feed().kill();
         for (LocalNode replica : fleet.nodes(Role.REPLICA)) {
-            replica.resume();
+            replica.start();
         }
     }
 

@@ -420,7 +420,7 @@ class FeedNodeTest {
         int port = FreePorts.findRange(Ports.PER_NODE);
         data = directory.resolve(folder);
         feed = FeedNode.start(
-                new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES),
+                new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES, 0),
                 network,
                 Archives.over(bucket));
         url = api.uri(network.advertised(port), "");

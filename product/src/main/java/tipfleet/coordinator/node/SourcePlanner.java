@@ -9,7 +9,7 @@ import tipfleet.coordinator.raft.Scheduler;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.LivePeers;
-import tipfleet.protocol.mesh.Topology;
+import tipfleet.protocol.mesh.SpreadTrees;
 import tipfleet.runtime.os.Lifecycle;
 
 /** Plans who pulls blocks from whom, off the coordinator's thread and one plan at a time. Owned by that thread. */
@@ -25,6 +25,7 @@ final class SourcePlanner {
     private final Scheduler thread;
     private final Executor planning;
     private final LongSupplier links;
+    private final SpreadTrees trees = new SpreadTrees();
     private boolean stale;
     private boolean busy;
 
@@ -60,7 +61,7 @@ final class SourcePlanner {
         long startNanos = thread.nanos();
         LivePeers peers = coordinator.livePeers();
         planning.execute(Lifecycle.orCrash(() -> {
-            Map<String, Sources> plan = Topology.plan(peers.feeds(), peers.replicas(), peers.serving());
+            Map<String, Sources> plan = trees.plan(peers.feeds(), peers.replicas(), peers.serving());
             thread.execute(() -> {
                 coordinator.assignSources(plan);
                 long rest = Math.min(REST_FACTOR * (thread.nanos() - startNanos), 25 * GATHER_NANOS);

@@ -69,6 +69,7 @@ public final class FeedNode implements AutoCloseable {
                 spool::unserved);
         Relay relay = resources.add(
                 Relay.start(network, relayPort, eventLoop("relay").next(), new SpoolFiles(spool), metrics));
+        relay.pushAt(settings.spreadBytesPerSecond());
         EventLoopGroup links = eventLoop("links");
         resources.add(CoordinatorLinks.ofFeed(
                 network, links, settings.coordinators(), registrar::opened, registrar::received, registrar::closed));

@@ -9,8 +9,10 @@ import tipfleet.runtime.os.Units;
  * How to run a feed.
  *
  * @param port the port of its URL; block bytes leave from two above it
+ * @param spreadBytesPerSecond the pace at which new blocks go to the replicas; 0 to choose it by their stalls
  */
-public record FeedSettings(String id, Path data, int port, Seats coordinators, long maxRequestBytes) {
+public record FeedSettings(
+        String id, Path data, int port, Seats coordinators, long maxRequestBytes, long spreadBytesPerSecond) {
     private static final long USUAL_LIMIT = 256_000_000;
 
     /** Block files are encoded in one array, and can be larger than their requests. */

@@ -1,6 +1,7 @@
 package tipfleet.ingest.feed;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,9 @@ import tipfleet.storage.relay.Relay;
 /** Takes posted blocks into the fleet: encodes them, stores them, offers them and registers them. */
 final class Intake {
     private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
+
+    /** Half of the successors that a replica imports by default. */
+    private static final int MAX_BACKLOG_TO_PUSH = 8;
 
     /** @param settled what became of it, if it has settled; the log then has nothing to decide */
     private record Prepared(EncodedBlock encoded, Receipt.@Nullable Status settled) {
@@ -115,7 +119,6 @@ final class Intake {
         List<BlockInfo> refused = new ArrayList<>();
         blocks.forEach(block -> spool.retain(block.info()));
         try {
-            // Replicas ask for the bytes the moment they hear of a block, so the offer comes first.
             storeAndOffer(blocks.stream().map(Prepared::encoded).toList());
             List<Verdict> verdicts = registrar.register(posts);
             for (int i = 0; i < posts.size(); i++) {
@@ -131,13 +134,25 @@ final class Intake {
 
     private void storeAndOffer(List<EncodedBlock> blocks) throws InterruptedException {
         try {
-            spool.put(blocks);
-            for (EncodedBlock block : blocks) {
-                relay.seed(block.info(), block.chunks(), spool.path(block.info()));
-            }
+            spool.put(blocks, this::spread);
         } catch (IOException e) {
             LOG.error("cannot store block {}: {}", blocks.getFirst().info(), e.toString());
             throw new ApiException(503, "feed_disk", "the feed cannot write to its disk (" + e + "); retry");
+        }
+    }
+
+    /**
+     * A new block is pushed while it is synced and registered, so it may be one that is then refused. When the fleet is
+     * far behind, replicas would have to drop it, and it waits until they ask.
+     */
+    private void spread(EncodedBlock block, Path file) throws IOException {
+        Chain chain = registrar.lastKnown();
+        BlockInfo info = block.info();
+        boolean isNew = chain.known(info.hash()) == null && info.height() > ChainViews.finalHeight(chain);
+        if (isNew && chain.successors().size() < MAX_BACKLOG_TO_PUSH) {
+            relay.push(info, block.chunks(), file);
+        } else {
+            relay.seed(info, block.chunks(), file);
         }
     }
 

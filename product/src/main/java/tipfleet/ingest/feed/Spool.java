@@ -42,6 +42,11 @@ final class Spool {
     private static final Pattern NAME = Pattern.compile("(?:(0x[0-9a-f]{64})-)?(0x[0-9a-f]{64})\\.block");
     private static final long UNSEEN = -1;
 
+    /** Hears of each file, in order, as soon as it can be read and before it is synced. It is renamed afterwards. */
+    interface Written {
+        void accept(EncodedBlock block, Path draft) throws IOException;
+    }
+
     private static final class Entry {
         int publishers;
         boolean durable;
@@ -112,8 +117,23 @@ final class Spool {
     }
 
     /** Stores the files of retained blocks durably, over any earlier copies. One sync of the folder covers them all. */
-    void put(List<EncodedBlock> blocks) throws IOException, InterruptedException {
-        InParallel.map(blocks, this::write);
+    void put(List<EncodedBlock> blocks, Written written) throws IOException, InterruptedException {
+        Map<EncodedBlock, Path> drafts = new HashMap<>();
+        try {
+            for (EncodedBlock block : blocks) {
+                Path draft = Files.createTempFile(directory, "draft", ".tmp");
+                drafts.put(block, draft);
+                block.writeTo(draft);
+                written.accept(block, draft);
+            }
+            InParallel.map(List.copyOf(drafts.entrySet()), draft -> {
+                DurableFiles.sync(draft.getValue());
+                return Files.move(draft.getValue(), path(draft.getKey().info()), StandardCopyOption.ATOMIC_MOVE);
+            });
+        } catch (IOException | InterruptedException e) {
+            drafts.values().forEach(Spool::delete);
+            throw e;
+        }
         DurableFiles.sync(directory);
         synchronized (this) {
             blocks.forEach(block -> entry(block.info()).durable = true);
@@ -180,18 +200,6 @@ final class Spool {
 
     synchronized int size() {
         return entries.size();
-    }
-
-    private Path write(EncodedBlock block) throws IOException {
-        Path draft = Files.createTempFile(directory, "draft", ".tmp");
-        try {
-            block.writeTo(draft);
-            DurableFiles.sync(draft);
-            return Files.move(draft, path(block.info()), StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            Files.deleteIfExists(draft);
-            throw e;
-        }
     }
 
     private synchronized void drop(BlockInfo block) {

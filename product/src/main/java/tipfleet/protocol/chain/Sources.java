@@ -3,22 +3,39 @@ package tipfleet.protocol.chain;
 import java.util.List;
 
 /**
- * The peers that one node pulls from.
+ * The peers that one node gets block files from.
  *
- * @param relays where it fetches block files; for a few replicas this includes the feeds, and for a feed it is empty
- * @param serving a few serving replicas, which hold all of history, to ask about old blocks
+ * @param relays whom it asks for what is not pushed to it; for a few replicas this includes the feeds, and for a feed
+ *     it is empty
+ * @param serving a few serving replicas, to ask about old blocks
  * @param feeds the live feeds, for a replica to turn to when none of its relays has a new block
+ * @param parents who pushes new blocks to it
  */
-public record Sources(List<Peer> relays, List<Peer> serving, List<Peer> feeds) {
+public record Sources(List<Peer> relays, List<Peer> serving, List<Peer> feeds, List<Parent> parents) {
     public static final Sources NONE = new Sources(List.of(), List.of());
+
+    /** Chunk {@code n} of a block belongs to stripe {@code n % STRIPES}. */
+    public static final int STRIPES = 4;
+
+    /** A peer that pushes the stripes whose bits are set. */
+    public record Parent(Peer peer, int stripes) {}
 
     public Sources {
         relays = List.copyOf(relays);
         serving = List.copyOf(serving);
         feeds = List.copyOf(feeds);
+        parents = List.copyOf(parents);
     }
 
     public Sources(List<Peer> relays, List<Peer> serving) {
         this(relays, serving, List.of());
+    }
+
+    public Sources(List<Peer> relays, List<Peer> serving, List<Peer> feeds) {
+        this(relays, serving, feeds, List.of());
+    }
+
+    public Sources withParents(List<Parent> pushers) {
+        return new Sources(relays, serving, feeds, pushers);
     }
 }

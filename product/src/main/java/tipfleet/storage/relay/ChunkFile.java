@@ -69,6 +69,10 @@ final class ChunkFile extends AbstractReferenceCounted {
         return damaged;
     }
 
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
     int length(int chunk) {
         return (int) Math.min(ChunkDigests.CHUNK_BYTES, sizeBytes - offset(chunk));
     }

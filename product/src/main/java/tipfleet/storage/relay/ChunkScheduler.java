@@ -33,19 +33,25 @@ final class ChunkScheduler<S, B> {
     private static final int LATE_FACTOR = 3;
 
     private final RandomGenerator random;
-    private final Headroom headroom;
     private final Map<B, Wanted> wanted = new LinkedHashMap<>();
     private final Map<S, Supplier> suppliers = new LinkedHashMap<>();
     private long usualDelayNanos = MIN_LATE_NANOS / LATE_FACTOR;
 
-    ChunkScheduler(RandomGenerator random, Headroom headroom) {
+    ChunkScheduler(RandomGenerator random) {
         this.random = random;
-        this.headroom = headroom;
     }
 
     /** Starts on a block. Blocks of one urgency have priority in the order of these calls. */
     void want(B block, int chunks, Urgency urgency) {
         wanted.put(block, new Wanted(chunks, urgency));
+    }
+
+    /** Asks only for the chunks below this number, since the others are on their way. */
+    void limit(B block, int below) {
+        Wanted state = wanted.get(block);
+        if (state != null) {
+            state.limit = below;
+        }
     }
 
     /** Ends work on a block. Requests for it stay owed, since their answers still take up the link. */
@@ -111,7 +117,6 @@ final class ChunkScheduler<S, B> {
         List<Supplier> quickestFirst = new ArrayList<>(suppliers.values());
         quickestFirst.sort(Comparator.comparingLong(supplier -> supplier.pace.delayNanos()));
         List<Request<S, B>> requests = new ArrayList<>();
-        int missing = missingLiveChunks();
         for (Urgency urgency : Urgency.values()) {
             for (Supplier supplier : quickestFirst) {
                 int room = supplier.room(urgency);
@@ -119,7 +124,7 @@ final class ChunkScheduler<S, B> {
                     Wanted state = entry.getValue();
                     for (; room > 0 && state.urgency == urgency; room--) {
                         int chunk = choose(supplier.source, state, nowNanos);
-                        if (chunk < 0 || (urgency == Urgency.LIVE && !headroom.tryAsk(missing, nowNanos))) {
+                        if (chunk < 0) {
                             break;
                         }
                         requests.add(ask(supplier, entry.getKey(), state, chunk, nowNanos));
@@ -128,14 +133,6 @@ final class ChunkScheduler<S, B> {
             }
         }
         return requests;
-    }
-
-    private int missingLiveChunks() {
-        int missing = 0;
-        for (Wanted state : wanted.values()) {
-            missing += state.urgency == Urgency.LIVE ? state.missing.cardinality() : 0;
-        }
-        return missing;
     }
 
     /** Whether any source offers a chunk that is still missing. */
@@ -154,7 +151,9 @@ final class ChunkScheduler<S, B> {
         int bestRank = Integer.MAX_VALUE;
         int ties = 0;
         offers.and(state.missing);
-        for (int chunk = offers.nextSetBit(0); chunk >= 0; chunk = offers.nextSetBit(chunk + 1)) {
+        for (int chunk = offers.nextSetBit(0);
+                chunk >= 0 && chunk < state.limit;
+                chunk = offers.nextSetBit(chunk + 1)) {
             boolean owed = state.owedCount[chunk] > 0;
             if (owed && nowNanos - state.askedNanos[chunk] < lateNanos) {
                 continue;
@@ -213,6 +212,7 @@ final class ChunkScheduler<S, B> {
 
     private final class Wanted {
         final int chunks;
+        int limit = Integer.MAX_VALUE;
         final Urgency urgency;
         final BitSet missing = new BitSet();
         final Map<S, BitSet> offers = new LinkedHashMap<>();

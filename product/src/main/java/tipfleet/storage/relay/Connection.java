@@ -1,9 +1,9 @@
 package tipfleet.storage.relay;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -29,8 +29,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
      */
     private static final int SILENCE_SECONDS = 4;
 
-    /** Chunks wait in their files, so only small messages count, and only a peer that never reads gets near this. */
-    private static final int MAX_UNSENT_BYTES = 4 << 20;
+    /** Past this, no more chunks are pushed from memory. It is one stripe of two full-size blocks. */
+    private static final int BACKLOG_BYTES = 12 << 20;
+
+    /** Requested chunks wait in their files, so only small messages can add to a backlog, if the peer never reads. */
+    private static final int MAX_UNSENT_BYTES = BACKLOG_BYTES + (4 << 20);
+
+    /** The buffer is free again after each read, so a large one costs nothing, and takes a whole packet at once. */
+    private static final int READ_BYTES = ChunkDigests.CHUNK_BYTES;
 
     interface Handler {
         void received(Connection from, Message message);
@@ -49,7 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     static Connection install(Channel channel, Handler handler) {
         Connection connection = new Connection(channel, handler);
         channel.config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 4 * ChunkDigests.CHUNK_BYTES))
+                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES))
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
         channel.pipeline()
                 .addLast(
@@ -70,6 +76,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 channel.close();
             }
         });
+    }
+
+    boolean isBacklogged() {
+        return channel.bytesBeforeUnwritable() < MAX_UNSENT_BYTES - BACKLOG_BYTES;
     }
 
     /** Closes the connection of a peer that broke the protocol. */

@@ -65,6 +65,10 @@ final class Download {
         return missing.get(chunk);
     }
 
+    boolean lacksAnyBelow(int limit) {
+        return !missing.isEmpty() && missing.nextSetBit(0) < limit;
+    }
+
     boolean isWhole() {
         return missing.isEmpty();
     }

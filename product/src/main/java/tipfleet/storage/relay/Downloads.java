@@ -1,8 +1,8 @@
 package tipfleet.storage.relay;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,12 +19,21 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Dialer;
 import tipfleet.storage.blockfile.ChunkDigests;
 
-/** The sink's side of the relay: carries out the {@link ChunkScheduler}'s requests, and verifies what comes back. */
+/**
+ * The sink's side of the relay: verifies and stores the chunks that are pushed to it, and asks the mesh for those that are
+ * overdue, as the {@link ChunkScheduler} decides.
+ */
 final class Downloads implements Connection.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Downloads.class);
 
-    /** How often to look for late chunks, paced ones and stalls while a block is wanted. */
+    /** How often to look for late chunks while the mesh is being asked. */
     static final Duration TICK = Duration.ofMillis(5);
+
+    /** The same while the trees deliver, when waking up is the only cost. */
+    private static final Duration QUIET_TICK = Duration.ofMillis(25);
+
+    /** Counts of stalls climb a tree a level at a time, and changes within this time share a message. */
+    private static final Duration REPORT_GAP = Duration.ofMillis(100);
 
     /** An old block is asked of one source, since each would hash the whole file, and of one more after each wait. */
     private static final Duration NEXT_SOURCE_AFTER = Duration.ofMillis(250);
@@ -39,15 +48,25 @@ final class Downloads implements Connection.Handler {
     private final RelayMetrics metrics;
     private final SourceLinks links;
     private final StallWatch stallWatch = new StallWatch();
-    private final Headroom headroom = new Headroom(System.nanoTime());
-    private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom(), headroom);
+    private final Children children;
+    private final Pushes pushes;
+    private final Parents parents = new Parents();
+    private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom());
     private final Map<Hash, Download> downloads = new LinkedHashMap<>();
     private final Runnable requestSoon;
     private long liveChunkNanos = System.nanoTime();
     private boolean ticking;
     private boolean closed;
 
-    Downloads(Loop loop, BiFunction<Endpoint, Consumer<Channel>, Dialer> dial, Uploads uploads, RelayMetrics metrics) {
+    Downloads(
+            Loop loop,
+            BiFunction<Endpoint, Consumer<Channel>, Dialer> dial,
+            Uploads uploads,
+            Children children,
+            RelayMetrics metrics) {
+        this.children = children;
+        pushes = new Pushes(loop, children);
+        children.onChange(loop.coalesced(REPORT_GAP, this::subscribe));
         this.loop = loop;
         this.uploads = uploads;
         this.metrics = metrics;
@@ -69,13 +88,25 @@ final class Downloads implements Connection.Handler {
     void close() {
         closed = true;
         links.close();
+        pushes.close();
         downloads.values().forEach(download -> download.result.cancel(false));
     }
 
     @Override
     public void received(Connection source, Message message) {
         switch (message) {
-            case Message.Manifest manifest -> manifest(manifest.chunks());
+            case Message.Announce announce -> {
+                Hash digest = announce.chunks().root();
+                pushes.announced(digest, announce.chunks());
+                manifest(digest, announce.chunks());
+                return;
+            }
+            case Message.ChunkIn chunk
+            when chunk.pushed() -> {
+                take(source, chunk);
+                return;
+            }
+            case Message.Manifest manifest -> manifest(manifest.chunks().root(), manifest.chunks());
             case Message.Have have -> {
                 Download download = downloads.get(have.digest());
                 if (download != null && download.share != null) {
@@ -84,7 +115,8 @@ final class Downloads implements Connection.Handler {
             }
             case Message.ChunkIn chunk -> {
                 long nowNanos = System.nanoTime();
-                scheduler.answered(source, chunk.digest(), chunk.chunk(), store(source, chunk), nowNanos);
+                scheduler.answered(source, chunk.digest(), chunk.chunk(), take(source, chunk), nowNanos);
+                metrics.requestedBytes.inc(chunk.bytes().readableBytes());
             }
             case Message.Declined declined ->
                 scheduler.answered(source, declined.digest(), declined.chunk(), false, System.nanoTime());
@@ -96,6 +128,7 @@ final class Downloads implements Connection.Handler {
     @Override
     public void closed(Connection source) {
         scheduler.lost(source);
+        parents.closed(source);
         downloads.values().forEach(download -> download.asked.remove(source));
         metrics.sources.set(links.connected().size());
         requestSoon.run();
@@ -115,6 +148,7 @@ final class Downloads implements Connection.Handler {
             downloads.put(download.block.digest(), download);
             metrics.fetches.set(downloads.size());
             scheduler.want(download.block.digest(), download.chunkCount(), download.urgency);
+            takeHeldChunks(download);
             askFirstSources(download);
             keepTicking();
         }
@@ -149,10 +183,36 @@ final class Downloads implements Connection.Handler {
 
     private void sourcesChanged() {
         metrics.sources.set(links.connected().size());
+        subscribe();
         downloads.values().forEach(this::askFirstSources);
     }
 
+    private void subscribe() {
+        parents.subscribe(links.parents(), children.stalls().plus(new StallCount(stallWatch.hasStalled() ? 1 : 0, 1)));
+    }
+
+    private void takeHeldChunks(Download download) {
+        Hash digest = download.block.digest();
+        ChunkDigests manifest = pushes.manifest(digest);
+        if (manifest != null) {
+            manifest(digest, manifest);
+            pushes.drain(digest, (bytes, chunk) -> store(download, chunk, bytes));
+        }
+    }
+
+    /** Whether some chunk is not to be expected from the trees. The scheduler asks for no other. */
+    private boolean needsMesh(Download download) {
+        Hash digest = download.block.digest();
+        boolean pushed = download.urgency == Urgency.LIVE && parents.any();
+        int limit = pushed ? pushes.overdueBelow(digest, download.startNanos, System.nanoTime()) : Integer.MAX_VALUE;
+        scheduler.limit(digest, limit);
+        return download.lacksAnyBelow(limit);
+    }
+
     private void askFirstSources(Download download) {
+        if (!needsMesh(download)) {
+            return;
+        }
         if (download.urgency == Urgency.LIVE) {
             links.connected().stream()
                     .filter(source -> !download.asked.contains(source))
@@ -177,9 +237,11 @@ final class Downloads implements Connection.Handler {
     private void keepTicking() {
         if (!ticking && !downloads.isEmpty()) {
             ticking = true;
-            loop.after(TICK.toNanos(), () -> {
+            boolean asking = downloads.values().stream().anyMatch(download -> !download.asked.isEmpty());
+            loop.after((asking ? TICK : QUIET_TICK).toNanos(), () -> {
                 ticking = false;
                 watchForStalls();
+                downloads.values().forEach(this::askFirstSources);
                 downloads.values().forEach(this::askMoreIfStuck);
                 request();
                 keepTicking();
@@ -188,16 +250,15 @@ final class Downloads implements Connection.Handler {
     }
 
     private void watchForStalls() {
-        long nowNanos = System.nanoTime();
-        if (stallWatch.stalled(nowNanos)) {
-            headroom.stalled(nowNanos);
+        if (stallWatch.look(System.nanoTime())) {
+            metrics.stalled.set(stallWatch.hasStalled() ? 1 : 0);
+            subscribe();
         }
-        metrics.chunkGapSeconds.set(headroom.gapNanos(nowNanos) / 1e9);
     }
 
     private void askMoreIfStuck(Download download) {
         long quietNanos = System.nanoTime() - download.newsNanos;
-        if (download.isWhole() || quietNanos < NEXT_SOURCE_AFTER.toNanos()) {
+        if (quietNanos < NEXT_SOURCE_AFTER.toNanos() || !needsMesh(download)) {
             return;
         }
         nextSource(download).ifPresent(source -> ask(download, source));
@@ -226,8 +287,8 @@ final class Downloads implements Connection.Handler {
     }
 
     /** A manifest is found by its own root, so a false one matches no download. */
-    private void manifest(ChunkDigests manifest) {
-        Download download = downloads.get(manifest.root());
+    private void manifest(Hash root, ChunkDigests manifest) {
+        Download download = downloads.get(root);
         if (download == null || download.share != null || download.result.isDone()) {
             return;
         }
@@ -235,29 +296,44 @@ final class Downloads implements Connection.Handler {
     }
 
     /** Returns false if the source sent something else than the chunk. */
-    private boolean store(Connection source, Message.ChunkIn chunk) {
+    private boolean take(Connection source, Message.ChunkIn chunk) {
         metrics.receivedBytes.inc(chunk.bytes().readableBytes());
         Download download = downloads.get(chunk.digest());
-        if (download == null || download.share == null || download.result.isDone() || !download.lacks(chunk.chunk())) {
+        boolean toForward = pushes.awaits(chunk.digest(), chunk.chunk());
+        ChunkDigests manifest =
+                download != null && download.share != null ? download.share.manifest : pushes.manifest(chunk.digest());
+        if (manifest == null || !(toForward || (download != null && download.lacks(chunk.chunk())))) {
             return true;
-        }
-        Share share = download.share;
-        ByteBuffer bytes = chunk.bytes().nioBuffer();
-        if (!share.manifest.matches(chunk.chunk(), bytes)) {
-            LOG.warn("{} sent a corrupt chunk {} of block {}", source, chunk.chunk(), download.block);
+        } else if (!manifest.matches(chunk.chunk(), chunk.bytes().nioBuffer())) {
+            LOG.warn("{} sent a corrupt chunk {} of the file {}", source, chunk.chunk(), chunk.digest());
             metrics.corruptChunks.inc();
             source.send(new Message.Corrupt(chunk.digest(), chunk.chunk()));
             return false;
         }
+        if (toForward) {
+            pushes.forward(chunk);
+        }
+        if (download == null) {
+            pushes.hold(chunk);
+        } else {
+            store(download, chunk.chunk(), chunk.bytes());
+        }
+        return true;
+    }
+
+    private void store(Download download, int chunk, ByteBuf bytes) {
+        Share share = download.share;
+        if (share == null || download.result.isDone() || !download.lacks(chunk)) {
+            return;
+        }
         try {
-            download.write(chunk.chunk(), bytes);
+            download.write(chunk, bytes.nioBuffer());
             download.newsNanos = System.nanoTime();
             liveChunkNanos = download.urgency == Urgency.LIVE ? download.newsNanos : liveChunkNanos;
-            scheduler.held(share.digest, chunk.chunk());
-            uploads.gained(share, chunk.chunk());
+            scheduler.held(share.digest, chunk);
+            uploads.gained(share, chunk);
         } catch (IOException e) {
             download.result.completeExceptionally(e);
         }
-        return true;
     }
 }

@@ -2,6 +2,7 @@ package tipfleet.storage.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.FileRegion;
+import io.netty.util.ReferenceCounted;
 import java.util.BitSet;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ChunkDigests;
@@ -11,6 +12,10 @@ import tipfleet.storage.blockfile.ChunkDigests;
  *
  * <pre>
  * sink                   source
+ *   Subscribe ------->            for as long as the source is its parent in a tree
+ *             &lt;-------  Announce
+ *             &lt;-------  Chunk    each one of the stripes, unasked
+ *
  *   Want      ------->            at once, or whenever it comes to have the file
  *             &lt;-------  Manifest
  *             &lt;-------  Have     again for each chunk that it gains
@@ -22,6 +27,14 @@ import tipfleet.storage.blockfile.ChunkDigests;
 sealed interface Message {
     /** Keeps an idle connection, and the network's path for it, warm. */
     record Ping() implements Message {}
+
+    /** Asks to be pushed the stripes of new blocks whose bits are set. */
+    record Subscribe(int stripes, StallCount stalls) implements Message {
+        static final Subscribe NOTHING = new Subscribe(0, StallCount.NONE);
+    }
+
+    /** The chunks of the file with these digests are about to be pushed. */
+    record Announce(ChunkDigests chunks) implements Message {}
 
     record Want(Hash digest, Hash block) implements Message {}
 
@@ -39,9 +52,9 @@ sealed interface Message {
 
     record Declined(Hash digest, int chunk) implements Message {}
 
-    /** A chunk as it leaves: the kernel copies it from the file to the socket. */
-    record ChunkOut(Hash digest, int chunk, FileRegion bytes) implements Message {}
+    /** A chunk as it leaves: a {@link ByteBuf}, or a {@link FileRegion} that the kernel copies to the socket. */
+    record ChunkOut(Hash digest, int chunk, ReferenceCounted bytes, boolean pushed) implements Message {}
 
     /** A chunk as it arrives. The receiver releases the bytes. */
-    record ChunkIn(Hash digest, int chunk, ByteBuf bytes) implements Message {}
+    record ChunkIn(Hash digest, int chunk, ByteBuf bytes, boolean pushed) implements Message {}
 }

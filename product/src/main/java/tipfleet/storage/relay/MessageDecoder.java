@@ -2,12 +2,14 @@ package tipfleet.storage.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.ReferenceCountUtil;
 import java.util.BitSet;
-import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ChunkDigests;
 
@@ -22,7 +24,7 @@ import tipfleet.storage.blockfile.ChunkDigests;
  * never come, while pings kept the connection open. The other leaves out a chunk's bytes, which its digest covers. The
  * handshake has agreed on the version, which is part of {@link Connection#SERVICE}.
  */
-final class MessageDecoder extends ByteToMessageDecoder {
+final class MessageDecoder extends ChannelInboundHandlerAdapter {
     static final int PING = 0;
     static final int WANT = 1;
     static final int UNWANT = 2;
@@ -32,6 +34,9 @@ final class MessageDecoder extends ByteToMessageDecoder {
     static final int HAVE = 6;
     static final int DECLINED = 7;
     static final int CHUNK = 8;
+    static final int SUBSCRIBE = 9;
+    static final int ANNOUNCE = 10;
+    static final int PUSHED_CHUNK = 11;
 
     /** Room for the manifest of a 4 GB file. */
     private static final int MAX_FRAME_BYTES = 1 << 20;
@@ -41,9 +46,16 @@ final class MessageDecoder extends ByteToMessageDecoder {
     /** The type, the digest and the number that come before a chunk's bytes. */
     private static final int CHUNK_FIELDS_BYTES = 1 + Hash.BYTES + Integer.BYTES;
 
+    private final ByteBuf header =
+            Unpooled.wrappedBuffer(new byte[HEADER_BYTES]).clear();
+
+    /** Each frame gets a buffer of just its size. A chunk may be kept for a while, and must not pin more than itself. */
+    private @Nullable ByteBuf frame;
+
     /** The check of the type and fields that are the buffer's readable bytes. */
     static int fieldsCheck(ByteBuf fields) {
-        boolean chunk = fields.getByte(fields.readerIndex()) == CHUNK;
+        int type = fields.getByte(fields.readerIndex());
+        boolean chunk = type == CHUNK || type == PUSHED_CHUNK;
         return check(
                 fields,
                 fields.readerIndex(),
@@ -57,30 +69,53 @@ final class MessageDecoder extends ByteToMessageDecoder {
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-        if (in.readableBytes() < HEADER_BYTES) {
-            return;
-        }
-        int at = in.readerIndex();
-        int length = in.getInt(at);
-        if (in.getInt(at + Integer.BYTES) != check(in, at, Integer.BYTES) || length < 1 || length > MAX_FRAME_BYTES) {
-            in.skipBytes(in.readableBytes());
-            throw new CorruptedFrameException("a frame's length is damaged");
-        } else if (in.readableBytes() < HEADER_BYTES + length) {
-            return;
-        }
-        ByteBuf frame = in.skipBytes(HEADER_BYTES).readSlice(length);
-        if (in.getInt(at + 2 * Integer.BYTES) != fieldsCheck(frame)) {
-            throw new CorruptedFrameException("a frame's fields are damaged");
-        }
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        ByteBuf in = (ByteBuf) bytes;
         try {
-            Message message = read(frame);
-            if (frame.isReadable()) {
-                throw new CorruptedFrameException(frame.readableBytes() + " bytes follow a message");
+            while (in.isReadable() && context.channel().isOpen()) {
+                ByteBuf filling = frame == null ? header : frame;
+                filling.writeBytes(in, Math.min(in.readableBytes(), filling.maxWritableBytes()));
+                if (filling.maxWritableBytes() == 0 && frame == null) {
+                    int length = checkedLength();
+                    frame = context.alloc().directBuffer(length, length);
+                } else if (filling.maxWritableBytes() == 0) {
+                    frame = null;
+                    context.fireChannelRead(checkedMessage(filling));
+                }
             }
-            out.add(message);
+        } finally {
+            in.release();
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        ReferenceCountUtil.release(frame);
+        frame = null;
+    }
+
+    private int checkedLength() {
+        int length = header.clear().getInt(0);
+        if (header.getInt(Integer.BYTES) != check(header, 0, Integer.BYTES) || length < 1 || length > MAX_FRAME_BYTES) {
+            throw new CorruptedFrameException("a frame's length is damaged");
+        }
+        return length;
+    }
+
+    private Message checkedMessage(ByteBuf fields) {
+        try {
+            if (header.getInt(2 * Integer.BYTES) != fieldsCheck(fields)) {
+                throw new CorruptedFrameException("a frame's fields are damaged");
+            }
+            Message message = read(fields);
+            if (fields.isReadable()) {
+                throw new CorruptedFrameException(fields.readableBytes() + " bytes follow a message");
+            }
+            return message;
         } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
             throw new CorruptedFrameException("a message is cut short", e);
+        } finally {
+            fields.release();
         }
     }
 
@@ -88,6 +123,8 @@ final class MessageDecoder extends ByteToMessageDecoder {
         int type = in.readByte();
         return switch (type) {
             case PING -> new Message.Ping();
+            case SUBSCRIBE -> new Message.Subscribe(in.readByte(), new StallCount(index(in), index(in)));
+            case ANNOUNCE -> new Message.Announce(ChunkDigests.parse(rest(in)));
             case WANT -> new Message.Want(hash(in), hash(in));
             case UNWANT -> new Message.Unwant(hash(in));
             case REQUEST ->
@@ -96,7 +133,9 @@ final class MessageDecoder extends ByteToMessageDecoder {
             case MANIFEST -> new Message.Manifest(ChunkDigests.parse(rest(in)));
             case HAVE -> new Message.Have(hash(in), BitSet.valueOf(rest(in)));
             case DECLINED -> new Message.Declined(hash(in), index(in));
-            case CHUNK -> new Message.ChunkIn(hash(in), index(in), in.readRetainedSlice(in.readableBytes()));
+            case CHUNK, PUSHED_CHUNK ->
+                new Message.ChunkIn(
+                        hash(in), index(in), in.readRetainedSlice(in.readableBytes()), type == PUSHED_CHUNK);
             default -> throw new CorruptedFrameException("unknown message type " + type);
         };
     }
@@ -108,7 +147,7 @@ final class MessageDecoder extends ByteToMessageDecoder {
     private static int index(ByteBuf in) {
         int index = in.readInt();
         if (index < 0) {
-            throw new CorruptedFrameException("negative chunk number " + index);
+            throw new CorruptedFrameException("negative number " + index);
         }
         return index;
     }

@@ -2,6 +2,7 @@ package tipfleet.storage.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.FileRegion;
 import io.netty.handler.codec.MessageToMessageEncoder;
 import java.util.List;
 import tipfleet.protocol.ledger.Hash;
@@ -19,6 +20,14 @@ final class MessageEncoder extends MessageToMessageEncoder<Message> {
         long trailingBytes = 0;
         switch (message) {
             case Message.Ping _ -> frame.writeByte(MessageDecoder.PING);
+            case Message.Subscribe(int stripes, StallCount stalls) ->
+                frame.writeByte(MessageDecoder.SUBSCRIBE)
+                        .writeByte(stripes)
+                        .writeInt(stalls.stalled())
+                        .writeInt(stalls.replicas());
+            case Message.Announce announce ->
+                frame.writeByte(MessageDecoder.ANNOUNCE)
+                        .writeBytes(announce.chunks().toBytes());
             case Message.Want want ->
                 begin(frame, MessageDecoder.WANT, want.digest())
                         .writeBytes(want.block().toBytes());
@@ -38,11 +47,14 @@ final class MessageEncoder extends MessageToMessageEncoder<Message> {
             case Message.Declined declined ->
                 begin(frame, MessageDecoder.DECLINED, declined.digest()).writeInt(declined.chunk());
             case Message.ChunkOut chunk -> {
-                begin(frame, MessageDecoder.CHUNK, chunk.digest()).writeInt(chunk.chunk());
-                trailingBytes = chunk.bytes().count();
+                begin(frame, chunk.pushed() ? MessageDecoder.PUSHED_CHUNK : MessageDecoder.CHUNK, chunk.digest())
+                        .writeInt(chunk.chunk());
+                trailingBytes = chunk.bytes() instanceof FileRegion region
+                        ? region.count()
+                        : ((ByteBuf) chunk.bytes()).readableBytes();
                 out.add(chunk.bytes());
             }
-            case Message.ChunkIn _ -> throw new IllegalArgumentException("chunks are sent from files");
+            case Message.ChunkIn _ -> throw new IllegalArgumentException("a chunk leaves as a ChunkOut");
         }
         seal(frame, trailingBytes);
     }

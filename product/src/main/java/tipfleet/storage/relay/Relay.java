@@ -17,16 +17,20 @@ public final class Relay implements AutoCloseable {
     private final Loop loop;
     private final Uploads uploads;
     private final Downloads downloads;
+    private final Pusher pusher;
     private final Listener listener;
 
     private Relay(Network network, int port, EventLoop eventLoop, BlockFiles files, PrometheusRegistry registry) {
         RelayMetrics metrics = new RelayMetrics(registry);
         loop = new Loop(eventLoop);
-        uploads = new Uploads(loop, new ShareOpener(files), metrics);
+        Children children = new Children(metrics);
+        pusher = new Pusher(loop, children, metrics);
+        uploads = new Uploads(loop, new ShareOpener(files), children, metrics);
         downloads = new Downloads(
                 loop,
                 (to, setup) -> network.dialInTheClear(eventLoop, to, Connection.SERVICE, setup),
                 uploads,
+                children,
                 metrics);
         listener = network.listenInTheClear(eventLoop, port, Connection.SERVICE, uploads::accepted);
     }
@@ -67,15 +71,25 @@ public final class Relay implements AutoCloseable {
         return fetch(block, staging, Urgency.CATCH_UP);
     }
 
-    /** Starts spreading a new block from the only node that has it. The caller vouches for the file and its digests. */
+    /** Pushes a new block down the trees. The caller vouches for the file and its digests, and may rename the file. */
+    public void push(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
+        Share share = ShareOpener.openWhole(block.hash(), manifest, file);
+        loop.execute(() -> {
+            pusher.push(share);
+            offer(share);
+        });
+    }
+
+    /** Like {@link #push}, for a block that most replicas have, or do not want yet. It goes only to those that ask. */
     public void seed(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
         Share share = ShareOpener.openWhole(block.hash(), manifest, file);
-        share.pinned = true;
         share.offers.startRationing();
-        loop.execute(() -> {
-            uploads.share(share);
-            uploads.unpinSoon(share);
-        });
+        loop.execute(() -> offer(share));
+    }
+
+    /** Sets the pace of pushes. At 0, which is the default, it follows the replicas' reports of stalls. */
+    public void pushAt(long bytesPerSecond) {
+        loop.execute(() -> pusher.fixRate(bytesPerSecond));
     }
 
     /** Cancels every fetch. Must not be called on the event loop. */
@@ -83,9 +97,16 @@ public final class Relay implements AutoCloseable {
     public void close() {
         loop.execute(() -> {
             downloads.close();
+            pusher.close();
             uploads.close();
         });
         listener.close();
+    }
+
+    private void offer(Share share) {
+        share.pinned = true;
+        uploads.share(share);
+        uploads.unpinSoon(share);
     }
 
     private CompletableFuture<Void> fetch(BlockInfo block, Path staging, Urgency urgency) {

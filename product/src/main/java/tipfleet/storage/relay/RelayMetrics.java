@@ -12,8 +12,11 @@ final class RelayMetrics {
     final Counter repeatedRequests;
     final Counter corruptChunks;
     final Gauge sources;
+    final Gauge children;
     final Gauge fetches;
-    final Gauge chunkGapSeconds;
+    final Gauge pushRate;
+    final Gauge stalled;
+    final Counter requestedBytes;
     final Histogram receiveSeconds;
     final Histogram syncSeconds;
 
@@ -23,9 +26,12 @@ final class RelayMetrics {
         repeatedRequests = counter(registry, "repeated_requests", "Late chunks that were asked of another source.");
         corruptChunks = counter(registry, "corrupt_chunks", "Received chunks that failed their digest.");
         sources = gauge(registry, "sources", "Sources that are connected.");
+        children = gauge(registry, "children", "Replicas to which this node pushes new blocks.");
         fetches = gauge(registry, "fetches", "Block files being fetched.");
-        chunkGapSeconds =
-                gauge(registry, "chunk_gap_seconds", "The gap between live chunks; 0 unless this host stalls.");
+        requestedBytes =
+                counter(registry, "requested_bytes", "Those received bytes that were asked for, and not pushed.");
+        pushRate = gauge(registry, "push_bytes_per_second", "The pace at which a feed pushed its last block.");
+        stalled = gauge(registry, "stalled", "1 if this machine has lately been stopped while it received a block.");
         receiveSeconds = histogram(registry, "receive_seconds", "From asking for a live block to its last chunk.");
         syncSeconds = histogram(registry, "sync_seconds", "From a live block's last chunk until its file is synced.");
     }

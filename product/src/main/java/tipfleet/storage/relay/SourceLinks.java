@@ -28,6 +28,7 @@ final class SourceLinks {
     private final Runnable changed;
     private final Map<Endpoint, Link> links = new HashMap<>();
     private Sources sources = Sources.NONE;
+    private List<Endpoint> endpoints = List.of();
     private int turn;
 
     /** @param changed runs when {@link #connected} may have grown */
@@ -44,7 +45,10 @@ final class SourceLinks {
 
     void set(Sources next) {
         sources = next;
-        List<Endpoint> endpoints = next.relays().stream().map(Peer::relay).toList();
+        endpoints = Stream.concat(
+                        next.relays().stream(), next.parents().stream().map(Sources.Parent::peer))
+                .map(Peer::relay)
+                .toList();
         endpoints.forEach(endpoint -> links.computeIfAbsent(endpoint, Link::new));
         links.forEach((endpoint, link) -> link.setRetired(!endpoints.contains(endpoint)));
         changed.run();
@@ -58,9 +62,18 @@ final class SourceLinks {
         for (Peer feed : sources.feeds()) {
             Link link = links.computeIfAbsent(feed.relay(), Link::new);
             link.setRetired(false);
-            link.setRetired(!sources.relays().contains(feed));
+            link.setRetired(!endpoints.contains(feed.relay()));
         }
         return connections(sources.feeds());
+    }
+
+    /** The connected parents, with the stripes that each is to push. */
+    Map<Connection, Integer> parents() {
+        Map<Connection, Integer> stripes = new HashMap<>();
+        sources.parents()
+                .forEach(parent ->
+                        connections(List.of(parent.peer())).forEach(link -> stripes.put(link, parent.stripes())));
+        return stripes;
     }
 
     List<Connection> connected() {

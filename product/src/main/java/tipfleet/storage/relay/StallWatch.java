@@ -20,11 +20,31 @@ final class StallWatch {
     /** The kernel counts in ticks of 10 ms, so on one core this is two of them in a window. */
     private static final double STALLED_SHARE = 0.12;
 
+    /** Pacing hides the stalls, and each block that tries full speed again costs the queries beside it. So that is rare. */
+    private static final long MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private boolean stalled;
+    private long stallNanos;
     private @Nullable ProcessorTime before;
     private long beforeNanos;
 
-    /** Call it often while a block arrives. It says yes at most once a window. */
-    boolean stalled(long nowNanos) {
+    /** Whether this machine has been stopped lately, while a block arrived. */
+    boolean hasStalled() {
+        return stalled;
+    }
+
+    /** Call it often while a block arrives. Returns whether {@link #hasStalled} has changed. */
+    boolean look(long nowNanos) {
+        boolean was = stalled;
+        if (stallsNow(nowNanos)) {
+            stalled = true;
+            stallNanos = nowNanos;
+        }
+        stalled &= nowNanos - stallNanos < MEMORY_NANOS;
+        return stalled != was;
+    }
+
+    private boolean stallsNow(long nowNanos) {
         ProcessorTime earlier = before;
         if (earlier != null && nowNanos - beforeNanos < WINDOW_NANOS) {
             return false;

@@ -34,6 +34,7 @@ final class Uploads implements Connection.Handler {
 
     private final Loop loop;
     private final ShareOpener opener;
+    private final Children children;
     private final RelayMetrics metrics;
     private final Map<Connection, Set<Hash>> wants = new LinkedHashMap<>();
     private final Map<Hash, Share> shares = new HashMap<>();
@@ -44,7 +45,8 @@ final class Uploads implements Connection.Handler {
     private boolean throttleTimerSet;
     private boolean closed;
 
-    Uploads(Loop loop, ShareOpener opener, RelayMetrics metrics) {
+    Uploads(Loop loop, ShareOpener opener, Children children, RelayMetrics metrics) {
+        this.children = children;
         this.loop = loop;
         this.opener = opener;
         this.metrics = metrics;
@@ -71,7 +73,9 @@ final class Uploads implements Connection.Handler {
 
     void gained(Share share, int chunk) {
         share.offers.hold(chunk, chunk + 1);
-        announceSoon.run();
+        if (share.offers.hasSinks()) {
+            announceSoon.run();
+        }
     }
 
     void unpinSoon(Share share) {
@@ -97,6 +101,7 @@ final class Uploads implements Connection.Handler {
     @Override
     public void received(Connection sink, Message message) {
         switch (message) {
+            case Message.Subscribe subscription -> children.subscribe(sink, subscription);
             case Message.Want want -> want(sink, want);
             case Message.Unwant unwant -> unwant(sink, unwant.digest());
             case Message.Request request -> request(sink, request);
@@ -109,6 +114,7 @@ final class Uploads implements Connection.Handler {
     public void closed(Connection sink) {
         List.copyOf(wants.getOrDefault(sink, Set.of())).forEach(digest -> unwant(sink, digest));
         wants.remove(sink);
+        children.closed(sink);
         throttled.removeIf(waiting -> waiting.sink == sink);
     }
 
@@ -164,7 +170,7 @@ final class Uploads implements Connection.Handler {
         }
     }
 
-    void announce() {
+    private void announce() {
         for (Share share : shares.values()) {
             share.offers.announce((sink, chunks) -> sink.send(new Message.Have(share.digest, chunks)));
         }
@@ -206,7 +212,7 @@ final class Uploads implements Connection.Handler {
         int bytes = share.file.length(request.chunk());
         throttle.charge(bytes, System.nanoTime());
         metrics.sentBytes.inc(bytes);
-        sink.send(new Message.ChunkOut(share.digest, request.chunk(), share.file.region(request.chunk())));
+        sink.send(new Message.ChunkOut(share.digest, request.chunk(), share.file.region(request.chunk()), false));
         share.offers.requested(sink);
         share.offers.announceTo(sink, chunks -> sink.send(new Message.Have(share.digest, chunks)));
         announceSoon.run();

@@ -146,7 +146,7 @@ class SpoolTest {
 
     private void put(Spool into) throws IOException, InterruptedException {
         into.retain(block);
-        into.put(List.of(encoded));
+        into.put(List.of(encoded), (_, _) -> {});
     }
 
     private BlockInfo rival() {

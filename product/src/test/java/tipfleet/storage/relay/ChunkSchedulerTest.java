@@ -9,8 +9,7 @@ import org.junit.jupiter.api.Test;
 import tipfleet.storage.relay.ChunkScheduler.Request;
 
 class ChunkSchedulerTest {
-    private final ChunkScheduler<String, String> scheduler =
-            new ChunkScheduler<>(new SplittableRandom(1), new Headroom(0));
+    private final ChunkScheduler<String, String> scheduler = new ChunkScheduler<>(new SplittableRandom(1));
 
     @Test
     void theOldestLiveBlockGoesFirstAndHistoryCannotFillItsWindow() {

@@ -34,6 +34,8 @@ class MessageCodecTest {
                         Arbitraries.just(new Message.Ping()),
                         Combinators.combine(hashes, hashes).as(Message.Want::new),
                         hashes.map(Message.Unwant::new),
+                        Combinators.combine(chunks, chunks)
+                                .as((some, all) -> new Message.Subscribe(5, new StallCount(some, all))),
                         Combinators.combine(hashes, chunks, Arbitraries.of(Urgency.class))
                                 .as(Message.Request::new),
                         Combinators.combine(hashes, chunks).as(Message.Corrupt::new),
@@ -62,7 +64,7 @@ class MessageCodecTest {
 
     @Property(seed = "2", tries = 3000)
     void anyFrameIsOneMessageOrCorruptAndLeaksNothing(
-            @ForAll @IntRange(min = -1, max = 10) int type, @ForAll @Size(max = 70) byte[] body) {
+            @ForAll @IntRange(min = -1, max = 12) int type, @ForAll @Size(max = 70) byte[] body) {
         ByteBuf frame = MessageEncoder.seal(
                 Unpooled.buffer()
                         .writeZero(MessageDecoder.HEADER_BYTES)

@@ -15,18 +15,18 @@ import java.util.stream.IntStream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
-import tipfleet.protocol.mesh.Topology;
+import tipfleet.protocol.mesh.SpreadTrees;
 import tipfleet.storage.relay.TestFleet.Node;
 import tipfleet.storage.relay.TestFleet.TestBlock;
 
 /**
- * Times 25 MB blocks through real relays on loopback, all in this process. The arguments are an empty folder, the
- * number of replicas, and how many of them are paused in the middle of each block. Then one more replica fetches history.
+ * Times full-size blocks through real relays on loopback, all in this process. The arguments are an empty folder, the
+ * number of replicas, how many of the trees' roots are paused in the middle of each block, and the pace in MB/s: 0 for full speed, or -1 to use the mesh alone. Then one more replica fetches history.
  */
 final class RelayBenchmark {
     private static final int WARM_UP_BLOCKS = 10;
     private static final int BLOCKS = 15;
-    private static final int BLOCK_BYTES = 25_000_000;
+    private static final int BLOCK_BYTES = 19_650_000;
     private static final int OLD_BLOCKS_AT_ONCE = 4;
 
     private record Run(double medianMillis, double lastMillis, double cpuMillis, double feedCopies) {}
@@ -39,16 +39,23 @@ final class RelayBenchmark {
             List<Node> replicas = IntStream.range(0, Integer.parseInt(args[1]))
                     .mapToObj(n -> fleet.node("replica-" + n))
                     .toList();
-            Map<String, Sources> plan = Topology.plan(
-                    List.of(feed.peer), replicas.stream().map(node -> node.peer).toList(), Set.of());
-            replicas.forEach(node -> node.relay.sources(plan.get(node.peer.id())));
+            Map<String, Sources> plan = new SpreadTrees()
+                    .plan(
+                            List.of(feed.peer),
+                            replicas.stream().map(node -> node.peer).toList(),
+                            Set.of());
+            long pace = Long.parseLong(args[3]);
+            feed.relay.pushAt(pace * 1_000_000);
+            replicas.forEach(node -> node.relay.sources(
+                    pace < 0 ? plan.get(node.peer.id()).withParents(List.of()) : plan.get(node.peer.id())));
             List<Node> paused = replicas.stream()
-                    .filter(node -> plan.get(node.peer.id()).relays().contains(feed.peer))
+                    .filter(node -> plan.get(node.peer.id()).parents().stream()
+                            .anyMatch(parent -> parent.peer().equals(feed.peer)))
                     .limit(Integer.parseInt(args[2]))
                     .toList();
             Run[] runs = new Run[WARM_UP_BLOCKS + BLOCKS];
             for (int n = 0; n < runs.length; n++) {
-                runs[n] = spread(TestBlock.of(n, BLOCK_BYTES), feed, replicas, paused);
+                runs[n] = spread(TestBlock.of(n, BLOCK_BYTES), feed, replicas, paused, pace >= 0);
             }
             List<Run> timed = Arrays.asList(runs).subList(WARM_UP_BLOCKS, runs.length);
             System.out.printf(
@@ -62,12 +69,17 @@ final class RelayBenchmark {
         }
     }
 
-    private static Run spread(TestBlock block, Node feed, List<Node> replicas, List<Node> paused)
+    private static Run spread(TestBlock block, Node feed, List<Node> replicas, List<Node> paused, boolean push)
             throws IOException, InterruptedException {
-        feed.seed(block);
+        feed.store(block);
         double sentBefore = feed.metric("sent_bytes");
         Duration cpuBefore = cpu();
         long startNanos = System.nanoTime();
+        if (push) {
+            feed.relay.push(block.info(), block.manifest(), feed.path(block));
+        } else {
+            feed.relay.seed(block.info(), block.manifest(), feed.path(block));
+        }
         List<CompletableFuture<Double>> fetches = replicas.stream()
                 .map(node -> node.fetch(block).thenApply(_ -> (System.nanoTime() - startNanos) / 1e6))
                 .toList();

@@ -66,7 +66,7 @@ final class SimulatedMesh {
     }
 
     private void addNode(int node) {
-        schedulers.add(new ChunkScheduler<>(fleet.random.split(), new Headroom(0)));
+        schedulers.add(new ChunkScheduler<>(fleet.random.split()));
         offersByNodeAndBlock.add(new ArrayList<>());
         for (int block = 0; block < fleet.scenario.blocks(); block++) {
             schedulers.get(node).want(block, CHUNKS, Urgency.LIVE);

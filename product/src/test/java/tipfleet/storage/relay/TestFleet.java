@@ -65,6 +65,17 @@ final class TestFleet implements AutoCloseable {
         return rawSource(channel -> Connection.install(channel, handler(script)));
     }
 
+    /** A sink that says only what the test sends. */
+    Connection scriptedSink(Peer source) {
+        CompletableFuture<Connection> opened = new CompletableFuture<>();
+        resources.add(network.dialInTheClear(
+                loop().next(),
+                source.relay(),
+                Connection.SERVICE,
+                channel -> opened.complete(Connection.install(channel, handler((_, _) -> {})))));
+        return opened.join();
+    }
+
     /** A source that does with each new connection whatever the script says. */
     Peer rawSource(Consumer<Channel> script) {
         Endpoint endpoint = resources
@@ -128,6 +139,11 @@ final class TestFleet implements AutoCloseable {
         void seed(TestBlock block) throws IOException {
             store(block);
             relay.seed(block.info, block.manifest, path(block));
+        }
+
+        void push(TestBlock block) throws IOException {
+            store(block);
+            relay.push(block.info, block.manifest, path(block));
         }
 
         CompletableFuture<Void> fetch(TestBlock block) {

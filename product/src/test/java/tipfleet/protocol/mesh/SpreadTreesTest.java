@@ -1,0 +1,114 @@
+package tipfleet.protocol.mesh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Sources;
+
+class SpreadTreesTest {
+    private static final Peer FEED = peer("feed");
+
+    private final SpreadTrees trees = new SpreadTrees();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 7, 40, 403, 1000})
+    void everyReplicaGetsEachStripeInFewHopsAndForwardsLittleMoreThanABlock(int size) {
+        List<Peer> replicas = replicas(size);
+
+        Map<String, Sources> plan = plan(replicas);
+
+        assertSound(plan, replicas);
+        Map<Peer, Integer> stripesSent = stripesSent(plan);
+        assertThat(stripesSent.get(FEED)).isEqualTo(Sources.STRIPES);
+        assertThat(stripesSent.values()).allMatch(stripes -> stripes <= (size < 20 ? 6 : 5));
+    }
+
+    @Test
+    void aReplicaThatComesOrGoesChangesFewConnections() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Peer> replicas = new ArrayList<>(replicas(400));
+        Map<String, Sources> plan = plan(replicas);
+        for (int step = 0; step < 200; step++) {
+            if (random.nextBoolean()) {
+                replicas.remove(random.nextInt(replicas.size()));
+            } else {
+                replicas.add(peer("new-" + step));
+            }
+            Map<String, Sources> before = plan;
+            Map<String, Sources> after = plan(replicas);
+
+            assertSound(after, replicas);
+            assertThat(replicas.stream()
+                            .filter(replica -> !after.get(replica.id())
+                                    .parents()
+                                    .equals(before.getOrDefault(replica.id(), Sources.NONE)
+                                            .parents())))
+                    .hasSizeLessThan(30);
+            plan = after;
+        }
+    }
+
+    @Test
+    void aBenchedReplicaGetsEveryStripeAndForwardsNone() {
+        List<Peer> replicas = replicas(40);
+        plan(replicas);
+
+        Map<String, Sources> plan = trees.plan(List.of(FEED), replicas, ids(replicas.subList(1, 40)));
+
+        assertSound(plan, replicas);
+        assertThat(stripesSent(plan)).doesNotContainKey(replicas.getFirst());
+    }
+
+    private static void assertSound(Map<String, Sources> plan, List<Peer> replicas) {
+        for (int stripe = 0; stripe < Sources.STRIPES; stripe++) {
+            int bit = 1 << stripe;
+            for (Peer replica : replicas) {
+                Peer above = replica;
+                for (int hops = 0; hops < 6 && !above.equals(FEED); hops++) {
+                    List<Sources.Parent> parents = plan.get(above.id()).parents().stream()
+                            .filter(parent -> (parent.stripes() & bit) != 0)
+                            .toList();
+                    above = parents.size() == 1 ? parents.getFirst().peer() : above;
+                }
+                assertThat(above).isEqualTo(FEED);
+            }
+        }
+    }
+
+    private static Map<Peer, Integer> stripesSent(Map<String, Sources> plan) {
+        Map<Peer, Integer> sent = new HashMap<>();
+        plan.values()
+                .forEach(sources -> sources.parents()
+                        .forEach(
+                                parent -> sent.merge(parent.peer(), Integer.bitCount(parent.stripes()), Integer::sum)));
+        return sent;
+    }
+
+    private Map<String, Sources> plan(List<Peer> replicas) {
+        return trees.plan(List.of(FEED), replicas, ids(replicas));
+    }
+
+    private static Set<String> ids(List<Peer> peers) {
+        return peers.stream().map(Peer::id).collect(Collectors.toSet());
+    }
+
+    private static List<Peer> replicas(int count) {
+        return IntStream.range(0, count).mapToObj(n -> peer("replica-" + n)).toList();
+    }
+
+    private static Peer peer(String id) {
+        return new Peer(id, new Endpoint(id, 1), new Endpoint(id, 2));
+    }
+}
