@@ -10,7 +10,7 @@ groups:
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: The coordinator has no leader, so every replica refuses queries.
+          summary: The coordinator has no leader, so the tip cannot move, and queries may be refused.
 
       - alert: TipfleetQuorumAtRisk
         expr: max(tipfleet_coordinator_voters) < max(tipfleet_coordinator_seats)
@@ -49,6 +49,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} replicas import too slowly to serve."
+
+      - alert: TipfleetNoFeed
+        expr: max(tipfleet_fleet_feeds) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No feed is connected, so no block can be published.
+
+      - alert: TipfleetArchiveAway
+        expr: max(tipfleet_fleet_unrecorded_seconds) > 10
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: The archive has stored no record of the tip for {{ $value | humanizeDuration }}.
 
       - alert: TipfleetForkTooDeep
         expr: max(tipfleet_fleet_fork_too_deep) == 1
@@ -122,6 +136,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot import or repair its blocks."
+
+      - alert: TipfleetCertificateExpiring
+        expr: min(tipfleet_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A node's certificate ends in {{ $value | humanizeDuration }}.
+
+      - alert: TipfleetMixedVersions
+        expr: count(count by (version) (tipfleet_build_info)) > 1
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: The fleet runs {{ $value }} releases.
 
       - alert: TipfleetNodeDown
         expr: up{job=~"tipfleet-.*"} == 0

@@ -9,6 +9,12 @@ tests:
       - {series: 'tipfleet_coordinator_is_leader{instance="c0"}', values: 1x120}
       - {series: 'tipfleet_coordinator_is_leader{instance="c1"}', values: 0x120}
       - {series: 'tipfleet_coordinator_voters{instance="c0"}', values: 3x120}
+      - {series: 'tipfleet_fleet_feeds{instance="c0"}', values: 1x120}
+      - {series: 'tipfleet_fleet_feeds{instance="c1"}', values: 0x120}
+      - {series: 'tipfleet_fleet_unrecorded_seconds{instance="c0"}', values: 0x60 5 10 15 0x57}
+      - {series: 'tipfleet_certificate_expiry_timestamp_seconds{instance="c0"}', values: 3e8x120}
+      - {series: 'tipfleet_build_info{instance="c0",version="0.5.0"}', values: 1x120}
+      - {series: 'tipfleet_build_info{instance="c1",version="0.5.0"}', values: 1x120}
       - {series: 'tipfleet_coordinator_seats{instance="c0"}', values: 3x120}
       - {series: 'tipfleet_fleet_tip_age_seconds{instance="c0"}', values: 1x120}
       - {series: 'tipfleet_fleet_holding_tip_back{job="tipfleet-control",instance="c0",replica="r1"}', values: _x110 1 stale 1 stale 1 1 stale 1 stale 1}
@@ -93,3 +99,21 @@ tests:
           - {labels: '{alertname="TipfleetHistoryNotSealed"}', value: 1}
           - {labels: '{alertname="TipfleetHistoryTrouble"}', value: 1}
           - {labels: '{alertname="TipfleetArchiveDamaged"}', value: 1}
+
+  - name: an upgrade was left half done, with no feed, no archive and an old certificate
+    interval: 1m
+    input_series:
+      - {series: 'tipfleet_coordinator_is_leader{instance="c0"}', values: 1x400}
+      - {series: 'tipfleet_fleet_feeds{instance="c0"}', values: 0x400}
+      - {series: 'tipfleet_fleet_unrecorded_seconds{instance="c0"}', values: 0+60x400}
+      - {series: 'tipfleet_certificate_expiry_timestamp_seconds{instance="c0"}', values: 2e6x400}
+      - {series: 'tipfleet_build_info{instance="c0",version="0.5.0"}', values: 1x400}
+      - {series: 'tipfleet_build_info{instance="c1",version="0.5.1"}', values: 1x400}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 370m
+        exp_samples:
+          - {labels: '{alertname="TipfleetNoFeed"}', value: 1}
+          - {labels: '{alertname="TipfleetArchiveAway"}', value: 1}
+          - {labels: '{alertname="TipfleetCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="TipfleetMixedVersions"}', value: 1}

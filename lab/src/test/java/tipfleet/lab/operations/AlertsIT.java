@@ -42,6 +42,11 @@ class AlertsIT {
     @Test
     void runningNodesExportEveryMetricThatTheRulesUse() throws Exception {
         Set<String> unseen = new TreeSet<>(inRules("tipfleet_\\w+"));
+        // These need certificates or a follower. DeploymentIT has both, and finds every metric of the dashboard.
+        List<String> elsewhere =
+                List.of("tipfleet_certificate_expiry_timestamp_seconds", "tipfleet_follower_node_usable");
+        assertThat(Files.readString(Installation.etc("dashboard.json"))).contains(elsewhere);
+        elsewhere.forEach(unseen::remove);
         try (LocalFleet fleet =
                         LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1).with(Role.REPLICA, "--drills"));
                 ApiClient api = new ApiClient(fleet.credentials())) {

@@ -1,16 +1,21 @@
 package tipfleet.lab.promises;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static tipfleet.lab.promises.UpFleet.eventually;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,8 +36,9 @@ import tipfleet.storage.archive.Minio;
 @Tag("tools")
 class DeploymentIT {
     private static final Duration UNTIL_OLD_LINKS_HAVE_CLOSED = Duration.ofSeconds(25);
-    private static final int PORT = FreePorts.findRange(22);
+    private static final int PORT = FreePorts.findRange(25);
     private static final URI GATEWAY = URI.create("http://127.0.0.1:" + (PORT + 21));
+    private static final int FOLLOWER_PORT = PORT + 22;
     private static final List<Child> NODES = new ArrayList<>();
 
     @TempDir
@@ -63,6 +69,16 @@ class DeploymentIT {
         }
         NODES.add(as("gateway", "gateway", "--port", GATEWAY.getPort(), "--threads", 1));
         NODES.add(as("publisher", "synthetic", "--block-size", "20KB", "--block-interval", "500ms"));
+        // Its node never answers, so it publishes nothing, and is here for its metrics.
+        NODES.add(as(
+                "publisher",
+                "follow",
+                "--rpc",
+                "http://127.0.0.1:" + (PORT + 23),
+                "--replica",
+                GATEWAY,
+                "--port",
+                FOLLOWER_PORT));
         eventually(DeploymentIT::height, height -> height > 1);
     }
 
@@ -111,6 +127,53 @@ class DeploymentIT {
     }
 
     @Test
+    void everyQueryOfTheDashboardFindsSeriesInARealPrometheus() throws Exception {
+        Files.writeString(folder.resolve("prometheus.yml"), """
+            global: {scrape_interval: 1s}
+            scrape_configs:
+              - job_name: tipfleet-control
+                scheme: https
+                tls_config: {insecure_skip_verify: true}
+                static_configs: [{targets: ["127.0.0.1:%d", "127.0.0.1:%d", "127.0.0.1:%d", "127.0.0.1:%d"]}]
+              - job_name: tipfleet-feeds
+                scheme: https
+                tls_config: {ca_file: cluster/hosts/monitor/ca.pem}
+                static_configs: [{targets: ["localhost:%d"]}]
+              - job_name: tipfleet-replicas
+                static_configs: [{targets: ["127.0.0.1:%d", "127.0.0.1:%d"]}]
+              - job_name: tipfleet-gateways
+                static_configs: [{targets: ["%s"]}]
+            """.formatted(
+                PORT, PORT + 3, PORT + 6, FOLLOWER_PORT, PORT + 9, PORT + 12, PORT + 15, GATEWAY.getAuthority()));
+        String address = "127.0.0.1:" + (PORT + 24);
+        ProcessBuilder prometheus = new ProcessBuilder(
+                "prometheus",
+                "--config.file=prometheus.yml",
+                "--storage.tsdb.path=metrics",
+                "--web.listen-address=" + address);
+        Set<String> empty =
+                new TreeSet<>(Http.JSON.readTree(Path.of("etc/dashboard.json")).findValuesAsString("expr"));
+        assertThat(empty).hasSizeGreaterThan(20);
+        provokeARefusal();
+
+        try (Child _ = Child.start(folder, prometheus.directory(folder.toFile()))) {
+            await().atMost(Http.PATIENCE).ignoreExceptions().untilAsserted(() -> {
+                height();
+                for (String query : List.copyOf(empty)) {
+                    String encoded = URLEncoder.encode(query.replace("$__rate_interval", "30s"), UTF_8);
+                    if (!Http.get(URI.create("http://" + address + "/api/v1/query?query=" + encoded))
+                            .json()
+                            .at("/data/result")
+                            .isEmpty()) {
+                        empty.remove(query);
+                    }
+                }
+                assertThat(empty).isEmpty();
+            });
+        }
+    }
+
+    @Test
     void everythingRotatesWithNoFailedRequest() throws Exception {
         String oldToken = Files.readString(home("monitor").resolve("token"));
         String oldSecret = Files.readString(home("replica").resolve("secret"));
@@ -151,6 +214,18 @@ class DeploymentIT {
         assertThat(answers).hasValueGreaterThan(100);
         assertThat(Files.readString(home("monitor").resolve("token"))).isNotEqualTo(oldToken);
         assertThat(Files.readString(home("replica").resolve("secret"))).doesNotContain(oldSecret);
+    }
+
+    /** A reason's series exists only once it has been given. */
+    private static void provokeARefusal() throws Exception {
+        URI replica = URI.create("http://127.0.0.1:" + (PORT + 15) + "/v1/tip");
+        String id = "replica-127.0.0.1-" + replica.getPort();
+        eventually(
+                () -> Http.get(URI.create("http://127.0.0.1:" + (PORT + 12) + "/v1/tip")), tip -> tip.status() == 200);
+        as("operator", "drain", id, "--force").awaitExit(0);
+        eventually(() -> Http.get(replica), tip -> tip.status() == 503);
+        as("operator", "drain", "--undo", id).awaitExit(0);
+        eventually(() -> Http.get(replica), tip -> tip.status() == 200);
     }
 
     private static List<Integer> reloads() throws IOException {

@@ -57,7 +57,7 @@ class OrdinaryHostsIT {
 
     @Test
     void nodeStartsThoughNoLibraryCanBeUnpacked() throws Exception {
-        try (Child _ = feed("-Djava.io.tmpdir=/proc -Dio.netty.native.workdir=/proc")) {
+        try (Child _ = node("replica", "-Djava.io.tmpdir=/proc -Dio.netty.native.workdir=/proc")) {
             awaitLive();
         }
     }
@@ -117,15 +117,19 @@ class OrdinaryHostsIT {
     }
 
     private Child feed(String jvmOptions, String... options) throws IOException {
-        Path settings = Files.writeString(folder.resolve("feed.conf"), """
-            id=feed
+        return node("feed", jvmOptions, options);
+    }
+
+    private Child node(String role, String jvmOptions, String... options) throws IOException {
+        Path settings = Files.writeString(folder.resolve("node.conf"), """
+            id=node
             data=data   # beside this file
             archive="archive"
             credentials=credentials
             port=%d
             coordinators=c0=127.0.0.1:%d
             """.formatted(port, port + 3));
-        List<Object> arguments = new ArrayList<>(List.of("feed", "--config", settings));
+        List<Object> arguments = new ArrayList<>(List.of(role, "--config", settings));
         arguments.addAll(List.of(options));
         ProcessBuilder command = Launcher.startingQuickly(Launcher.command(arguments.toArray()));
         command.environment().put("JAVA_OPTS", jvmOptions + " -Djdk.net.hosts.file=" + hosts);
