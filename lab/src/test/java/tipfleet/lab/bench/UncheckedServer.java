@@ -40,6 +40,7 @@ record UncheckedServer(Admitted admitted) implements TipGate {
                 QueryLimits.DEFAULT,
                 Network.loopback(Credentials.generate()),
                 QueryPort.source(gate, new PrometheusRegistry(), QueryLimits.DEFAULT),
+                store::search,
                 Transport.eventLoops("query", 1));
         Thread.currentThread().join();
     }

@@ -4,9 +4,11 @@ import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.Workers;
@@ -25,6 +27,9 @@ import tipfleet.storage.history.NotCoveredException;
  */
 final class SnapshotAnswers {
     private static final long SWEEP_MILLIS = 100;
+
+    /** A query that asks owners is tried again on the loop when they answer. One that asks more often gets a thread. */
+    private static final int MOST_ARRIVALS = 1;
 
     private final SnapshotSource source;
     private final EventLoop loop;
@@ -50,7 +55,7 @@ final class SnapshotAnswers {
         } else if (source.disk.isCold() && !(call.route() instanceof Route.TipHeader)) {
             offload(source.readers, call, admitted, recipient);
         } else {
-            tryOnLoop(call, admitted, recipient);
+            tryOnLoop(call, admitted, recipient, MOST_ARRIVALS);
         }
     }
 
@@ -66,13 +71,18 @@ final class SnapshotAnswers {
                 : EventStream.turn((Route.Stream) call.route(), call.position(), admitted, gate.ledgerLost(), bodies);
     }
 
-    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient) {
+    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, int arrivalsLeft) {
         Answer answer;
         try {
             meter.readBytes = 0;
             answer = source.disk.watch(() -> meter.measure(() -> read(call, admitted, source.gate, queries, bodies)));
-        } catch (NotCoveredException _) {
-            offload(source.waiters, call, admitted, recipient);
+        } catch (NotCoveredException e) {
+            CompletableFuture<?> arrival = e.arrival();
+            if (arrival != null && arrivalsLeft > 0 && admitted.snapshot().tryRetain()) {
+                retryAfter(arrival, call, admitted, recipient, arrivalsLeft - 1);
+            } else {
+                offload(source.waiters, call, admitted, recipient);
+            }
             return;
         } catch (CostlyCallException _) {
             offload(source.costly, call, admitted, recipient);
@@ -83,6 +93,25 @@ final class SnapshotAnswers {
         }
         remember(call, admitted, answer);
         deliver(recipient, admitted, answer);
+    }
+
+    /** Takes over a pin. */
+    private void retryAfter(
+            CompletableFuture<?> arrival, Call call, Admitted admitted, Recipient recipient, int arrivalsLeft) {
+        var _ = arrival.whenComplete((_, failure) -> {
+            boolean taken = Loops.offer(loop, () -> {
+                try (admitted) {
+                    if (failure != null) {
+                        recipient.refused(Refusals.NO_HISTORY);
+                    } else if (recipient.isWaiting()) {
+                        tryOnLoop(call, admitted, recipient, arrivalsLeft);
+                    }
+                }
+            });
+            if (!taken) {
+                admitted.close();
+            }
+        });
     }
 
     private static void deliver(Recipient recipient, Admitted admitted, Answer borrowed) {

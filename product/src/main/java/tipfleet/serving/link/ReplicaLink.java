@@ -96,7 +96,11 @@ public final class ReplicaLink implements AutoCloseable {
         this.pacer = pacer;
         this.largeAnswers = largeAnswers;
         dialer = network.dialUpgraded(
-                pacer.loop, endpoint, () -> new LinkUpgrade.Asking(endpoint), LinkFrames.PROTOCOL, this::opened);
+                pacer.loop,
+                endpoint,
+                () -> new ProtocolSwitch(endpoint, LinkFrames.PROTOCOL),
+                LinkFrames.PROTOCOL,
+                this::opened);
     }
 
     public Endpoint endpoint() {

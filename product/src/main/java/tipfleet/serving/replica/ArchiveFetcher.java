@@ -21,7 +21,10 @@ final class ArchiveFetcher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveFetcher.class);
 
     /** Peers go first, because the archive may be slow or away. It is also the pause between tries. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+    /** While peers supply other blocks, this replica is merely slow, and a second download would slow it more. */
+    private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
 
     private static final int AT_ONCE = 4;
 
@@ -32,6 +35,8 @@ final class ArchiveFetcher implements AutoCloseable {
             Executors.newCachedThreadPool(LowPriority.threads("unarchive", Priorities.IMPORT_NICE));
     private final Map<BlockInfo, Long> waitingSinceNanos = new HashMap<>();
     private final Set<BlockInfo> running = new HashSet<>();
+    private long suppliedNanos = System.nanoTime();
+    private boolean archiveSupplies;
 
     /** Tasks given to {@code importer} run on the owning thread, and a new plan follows them. */
     ArchiveFetcher(BlockStore store, Stalls stalls, Executor importer) {
@@ -43,9 +48,16 @@ final class ArchiveFetcher implements AutoCloseable {
     /** Takes the served blocks that are missing, in order of urgency. */
     void want(List<BlockInfo> wanted) {
         long now = System.nanoTime();
-        waitingSinceNanos.keySet().retainAll(new HashSet<>(wanted));
+        Set<BlockInfo> missing = new HashSet<>(wanted);
+        if (waitingSinceNanos.keySet().removeIf(block -> !missing.contains(block) && !running.contains(block))
+                || wanted.isEmpty()) {
+            suppliedNanos = now;
+        }
+        boolean peersAreSilent = now - suppliedNanos >= PATIENCE.toNanos();
         for (BlockInfo block : wanted) {
-            boolean overdue = now - waitingSinceNanos.computeIfAbsent(block, _ -> now) >= PATIENCE.toNanos();
+            long waited = now - waitingSinceNanos.computeIfAbsent(block, _ -> now);
+            boolean overdue = waited >= LONGEST_PATIENCE.toNanos()
+                    || (peersAreSilent && (archiveSupplies || waited >= PATIENCE.toNanos()));
             if (overdue && running.size() < AT_ONCE && running.add(block)) {
                 threads.execute(() -> fetch(block));
             }
@@ -67,6 +79,7 @@ final class ArchiveFetcher implements AutoCloseable {
         }
         importer.execute(() -> {
             running.remove(block);
+            archiveSupplies = store.has(block.hash());
             waitingSinceNanos.remove(block);
         });
     }

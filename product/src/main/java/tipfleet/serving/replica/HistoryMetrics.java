@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import tipfleet.runtime.os.Metrics;
+import tipfleet.serving.peer.OwnerSearches;
 import tipfleet.storage.history.HistoryCounters;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreUsage;
@@ -13,11 +14,13 @@ import tipfleet.storage.store.StoreUsage;
 final class HistoryMetrics {
     private HistoryMetrics() {}
 
-    static void register(PrometheusRegistry registry, BlockStore store, UpkeepThreads upkeep) {
+    static void register(PrometheusRegistry registry, BlockStore store, UpkeepThreads upkeep, OwnerSearches peers) {
         registerUsage(registry, store);
         HistoryCounters counters = store.counters();
         counter(registry, "archive_reads", "Ranged reads of the archive.", counters.archiveReads);
-        counter(registry, "peer_calls", "Searches sent to other owners, hedges included.", counters.peerCalls);
+        Metrics.counter(
+                registry, "tipfleet_history_peer_calls_total", "Searches sent to other owners, hedges included.", () ->
+                        (double) peers.calls());
         counter(registry, "uploaded_bytes", "Runs and blocks sent to the archive.", counters.uploadedBytes);
         counter(registry, "downloaded_bytes", "Runs and blocks copied from the archive.", counters.downloadedBytes);
         counter(registry, "scrubbed_bytes", "Stored bytes that were checked for damage.", counters.scrubbedBytes);

@@ -1,46 +1,40 @@
 package tipfleet.serving.replica;
 
-import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.protocol.ReplicaState;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.protocol.shard.OwnerTracker;
 import tipfleet.protocol.shard.Owners;
-import tipfleet.runtime.net.ApiClient;
-import tipfleet.runtime.net.ApiException;
-import tipfleet.runtime.net.Network;
+import tipfleet.serving.peer.OwnerSearches;
 import tipfleet.storage.history.Duties;
-import tipfleet.storage.history.Findings;
-import tipfleet.storage.history.PeerSearch;
 import tipfleet.storage.history.TaskStep;
-import tipfleet.storage.run.Search;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Upkeep;
 
-/** Works out this replica's {@link Duties} from the roster, and reaches the other owners. */
-final class Membership implements PeerSearch, AutoCloseable {
+/** Works out this replica's {@link Duties} from the roster, and tells its searches where the others are. */
+final class Membership {
     private final String self;
-    private final ApiClient api;
+    private final OwnerSearches peers;
     private final OwnerTracker tracker = new OwnerTracker();
     private volatile Roster roster = Roster.EMPTY;
-    private volatile Map<String, Endpoint> endpoints = Map.of();
+
     private Owners owners = Owners.NONE;
     private List<String> active = List.of();
 
-    Membership(String self, Network network) {
+    Membership(String self, OwnerSearches peers) {
         this.self = self;
-        api = network.apiClient();
+        this.peers = peers;
     }
 
     /** Never blocks. */
     void rosterChanged(Roster newest) {
         roster = newest;
+        peers.replicasChanged(newest.replicas().stream()
+                .collect(Collectors.toMap(
+                        RosterEntry::id, entry -> entry.addresses().queries())));
     }
 
     /** The store's background tasks, and one that tells it its duties. */
@@ -51,10 +45,7 @@ final class Membership implements PeerSearch, AutoCloseable {
 
     private TaskStep assign(BlockStore store) {
         List<RosterEntry> replicas = roster.replicas();
-        endpoints = replicas.stream()
-                .collect(Collectors.toMap(
-                        RosterEntry::id, entry -> entry.addresses().internal()));
-        Owners ranked = tracker.update(endpoints.keySet(), System.nanoTime());
+        Owners ranked = tracker.update(replicas.stream().map(RosterEntry::id).toList(), System.nanoTime());
         // A replica that catches up or is benched would keep the others waiting for its turn, unless all are such.
         boolean anyServes = replicas.stream().anyMatch(entry -> entry.state() == ReplicaState.SERVING);
         List<String> keepingUp = replicas.stream()
@@ -67,23 +58,5 @@ final class Membership implements PeerSearch, AutoCloseable {
             store.assign(new Duties(self, owners, active));
         }
         return TaskStep.IDLE;
-    }
-
-    @Override
-    public Findings ask(String replica, Search search, Duration timeout) throws IOException {
-        Endpoint endpoint = endpoints.get(replica);
-        if (endpoint == null) {
-            throw new IOException(replica + " has left the fleet");
-        }
-        try {
-            return PeerApi.search(api, endpoint, search, timeout);
-        } catch (ApiException | InterruptedException e) {
-            throw new IOException(replica + " did not answer a search: " + e.getMessage(), e);
-        }
-    }
-
-    @Override
-    public void close() {
-        api.close();
     }
 }

@@ -18,13 +18,10 @@ import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
-import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Units;
-import tipfleet.storage.history.Findings;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.SlowReads;
-import tipfleet.storage.run.Search;
 import tipfleet.storage.store.BlockStore;
 
 /** The routes on a replica's internal port. */
@@ -35,10 +32,6 @@ final class PeerApi {
     private static final Hash NO_BLOCK = new Hash(0, 0, 0, 0);
     private static final Duration REHEARSAL_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final String SEARCH = "/v1/search";
-    private static final int LONGEST_SEARCH_BYTES = 1024;
-    private static final Codec<Search> SEARCHES = new Codec<>(Search.class);
-    private static final Codec<Findings> FINDINGS = new Codec<>(Findings.class);
     private static final Duration LOOK_UP_TIME = Duration.ofSeconds(2);
 
     /** The answer of {@code /v1/stored}: a {@link BlockInfo}, and whether the block has settled off the final chain. */
@@ -53,10 +46,6 @@ final class PeerApi {
                 throw ApiException.badRequest("from: expected 0 or more");
             }
             call.respondJson(200, store.settled(from, PAGE_ENTRIES));
-        });
-        server.route("POST", SEARCH, call -> {
-            Search search = SEARCHES.decode(call.body().readNBytes(LONGEST_SEARCH_BYTES));
-            call.respond(200, "application/cbor", FINDINGS.encode(store.search(search)));
         });
         server.route("GET", "/v1/stored/*", call -> describe(call, store, caughtUp.getAsBoolean()));
     }
@@ -87,12 +76,6 @@ final class PeerApi {
     static List<Settled> settled(ApiClient api, Peer peer, long from, Duration timeout)
             throws IOException, InterruptedException {
         return List.of(api.get(api.uri(peer.api(), "/v1/settled?from=" + from), Settled[].class, timeout));
-    }
-
-    /** The client's side of {@code /v1/search}. */
-    static Findings search(ApiClient api, Endpoint peer, Search search, Duration timeout)
-            throws IOException, InterruptedException {
-        return FINDINGS.decode(api.postBytes(api.uri(peer, SEARCH), SEARCHES.encode(search), timeout));
     }
 
     /** A block's record is given even if its file is lost or evicted. */

@@ -1,6 +1,8 @@
 package tipfleet.serving.replica;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,12 +74,21 @@ final class PracticeLedger {
     }
 
     /** An empty store in that folder, with an archive of its own there. */
-    static BlockStore openStore(Path folder) throws IOException {
-        FleetId fleet = FleetId.random();
+    static BlockStore openStore(Path folder, FleetId fleet, PeerSearch peers) throws IOException {
         Archive archive =
                 new Archive(ArchiveLocation.folder(folder.resolve("archive")).open(), () -> fleet);
         archive.mark(fleet, Duration.ofSeconds(10));
-        return BlockStore.open(folder, STORE, archive, PeerSearch.NONE, () -> {});
+        return BlockStore.open(folder, STORE, archive, peers, () -> {});
+    }
+
+    /** Deletes a stopped store's oldest transactions and histories, so that it has to ask an owner for them. */
+    static void dropOldestRuns(Path folder) throws IOException {
+        try (DirectoryStream<Path> parts =
+                Files.newDirectoryStream(folder.resolve("store/runs"), "{TRANSACTIONS,HISTORY}-0000000000000001-*")) {
+            for (Path part : parts) {
+                Files.delete(part);
+            }
+        }
     }
 
     /** Puts the ledger in an empty store, and returns its newest block. */

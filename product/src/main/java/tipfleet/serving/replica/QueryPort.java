@@ -3,6 +3,7 @@ package tipfleet.serving.replica;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.function.Function;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.DiskWatch;
@@ -12,10 +13,13 @@ import tipfleet.serving.answer.SnapshotSource;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.link.LinkUpgrade;
+import tipfleet.serving.peer.SearchUpgrade;
 import tipfleet.serving.rpc.JsonRpc;
 import tipfleet.serving.rpc.WebSocketUpgrade;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.run.Search;
 
-/** Puts a replica's query port together: HTTP for clients and links for gateways, both answered from its snapshots. */
+/** Puts a replica's query port together: HTTP for clients and links for gateways, both answered from its snapshots, and links for other replicas' searches. */
 public final class QueryPort {
     private QueryPort() {}
 
@@ -26,6 +30,7 @@ public final class QueryPort {
             QueryLimits limits,
             Network network,
             SnapshotSource source,
+            Function<Search, Findings> history,
             EventLoopGroup loops) {
         LinkUpgrade links = new LinkUpgrade(
                 replicaId,
@@ -38,7 +43,7 @@ public final class QueryPort {
                 source.rpc,
                 source.metrics,
                 source::backendOf,
-                List.of(links, new WebSocketUpgrade()),
+                List.of(links, new SearchUpgrade(network, history), new WebSocketUpgrade()),
                 loops);
     }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
@@ -25,13 +26,18 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Standing;
+import tipfleet.protocol.shard.Owners;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Folders;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.peer.OwnerSearches;
+import tipfleet.storage.history.Duties;
+import tipfleet.storage.history.PeerSearch;
 import tipfleet.storage.store.BlockStore;
 
 /** A real store, gate and query server over the {@link PracticeLedger}, with clients. Its threads inherit the caller's priority. */
@@ -68,19 +74,26 @@ final class Rehearsal implements WarmUp.Practice {
         parts.add(() -> Folders.delete(folder));
         deleteLeftovers(parent, Files.getOwner(folder));
         PracticeLedger ledger = new PracticeLedger();
-        BlockStore store = parts.add(PracticeLedger.openStore(folder));
-        newest = ledger.fill(store);
+        loop = Transport.eventLoops("warm-up", 1);
+        Network network = Network.loopback(Credentials.generate());
+        OwnerSearches peers = new OwnerSearches(network, loop.next());
+        FleetId fleet = FleetId.random();
+        BlockStore owner = parts.add(PracticeLedger.openStore(folder.resolve("owner"), fleet, PeerSearch.NONE));
+        newest = ledger.fill(owner);
+        BlockStore store = parts.add(openWithAShare(ledger, fleet, peers));
         queries = ledger.queries(QUERIES);
         gate = new Gate(store, new AtOnce());
-        loop = Transport.eventLoops("warm-up", 1);
         parts.add(() -> Transport.stop(loop));
+        parts.add(peers);
         QueryServer server = parts.add(QueryPort.start(
                 "rehearsal",
                 new Endpoint(HOST, 0),
                 LIMITS,
-                Network.loopback(Credentials.generate()),
+                network,
                 QueryPort.source(gate, new PrometheusRegistry(), LIMITS),
+                owner::search,
                 loop));
+        peers.replicasChanged(Map.of("owner", new Endpoint(HOST, server.port())));
         address = new InetSocketAddress(HOST, server.port());
         while (clients.size() < CLIENTS) {
             clients.add(parts.add(new PracticeClient(address)));
@@ -125,6 +138,23 @@ final class Rehearsal implements WarmUp.Practice {
     @Override
     public void close() {
         parts.close();
+    }
+
+    /** A store that lacks some runs. It asks the other store for them, through the same query port. */
+    private BlockStore openWithAShare(PracticeLedger ledger, FleetId fleet, PeerSearch peers) throws IOException {
+        Path data = folder.resolve("asker");
+        try (BlockStore store = PracticeLedger.openStore(data, fleet, peers)) {
+            ledger.fill(store);
+        }
+        PracticeLedger.dropOldestRuns(data);
+        BlockStore store = PracticeLedger.openStore(data, fleet, peers);
+        List<String> replicas = List.of("asker", "owner");
+        store.assign(new Duties("asker", Owners.of(replicas), replicas));
+        boolean loading = true;
+        while (loading) {
+            loading = store.recover();
+        }
+        return store;
     }
 
     /** A process that is killed in its first seconds leaves its folder. Younger ones may be in use. */

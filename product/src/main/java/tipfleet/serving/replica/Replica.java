@@ -29,6 +29,7 @@ import tipfleet.runtime.os.Resources;
 import tipfleet.serving.answer.SnapshotSource;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.peer.OwnerSearches;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
@@ -69,15 +70,13 @@ public final class Replica implements AutoCloseable {
         DataDirectory data = parts.add(network.openData(settings.data(), "replica"));
         Metrics.diskFree(metrics, data);
         CompletableFuture<Importer> importing = new CompletableFuture<>();
-        membership = parts.add(new Membership(settings.id(), network));
+        OwnerSearches peers =
+                parts.add(new OwnerSearches(network, loops.queries().next()));
+        membership = new Membership(settings.id(), peers);
         store = parts.add(BlockStore.open(
-                data.path(),
-                settings.store(),
-                archive,
-                membership,
-                () -> importing.thenAccept(Importer::storeDamaged)));
+                data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));
         UpkeepThreads upkeep = parts.add(new UpkeepThreads(settings.id(), membership.tasks(store)));
-        HistoryMetrics.register(metrics, store, upkeep);
+        HistoryMetrics.register(metrics, store, upkeep, peers);
         chainFile = parts.add(
                 new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
@@ -107,6 +106,7 @@ public final class Replica implements AutoCloseable {
                 QueryLimits.DEFAULT.withIdleTimeout(settings.idleTimeout()),
                 network,
                 source,
+                store::search,
                 loops.queries());
         peerApi.start();
         if (warmUp.isWorthWaitingFor()) {

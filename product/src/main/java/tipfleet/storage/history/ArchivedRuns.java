@@ -33,7 +33,7 @@ final class ArchivedRuns {
     /** For a part or a listing. Nothing waits on these calls but other background work. */
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    private static final int CHUNK_CACHE_BYTES = 48 << 20;
+    private static final int CHUNK_CACHE_BYTES = 32 << 20;
 
     /** A piece of a part's header, filter or directory. */
     private record Chunk(Part part, long position) {}

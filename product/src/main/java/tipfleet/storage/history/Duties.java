@@ -1,5 +1,6 @@
 package tipfleet.storage.history;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import tipfleet.protocol.shard.Owners;
@@ -32,7 +33,7 @@ public final class Duties {
     /** For each place in the sorted list of replicas, how many active ones come before it. */
     private final int[] activeBefore;
 
-    /** Only the {@code active} replicas, which keep up with the tip, are waited for or asked. */
+    /** Only the {@code active} replicas, which keep up with the tip, are waited for. */
     public Duties(String self, Owners owners, List<String> active) {
         this.self = self;
         this.owners = owners;
@@ -107,9 +108,14 @@ public final class Duties {
             return List.of();
         }
         // Everyone keeps the kinds that are not sharded, so any few replicas will do.
-        return owners.of(kind.shard(Shards.slot(point))).stream()
-                .filter(id -> !id.equals(self) && isActive.contains(id))
-                .limit(PEERS_ASKED)
-                .toList();
+        List<String> holders = new ArrayList<>();
+        int firstActive = 0;
+        for (String id : owners.of(kind.shard(Shards.slot(point)))) {
+            if (!id.equals(self)) {
+                // One that is benched or catching up is slow, but still cheaper than the archive.
+                holders.add(isActive.contains(id) ? firstActive++ : holders.size(), id);
+            }
+        }
+        return holders.subList(0, Math.min(holders.size(), PEERS_ASKED));
     }
 }

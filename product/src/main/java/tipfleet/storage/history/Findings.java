@@ -11,16 +11,16 @@ import tipfleet.storage.run.Search;
  * @param unsearchedTop the highest height that is still to be searched; below the search's bottom if none is
  */
 public record Findings(List<RunEntry> entries, long unsearchedTop) {
-    boolean complete(Search search) {
+    public boolean complete(Search search) {
         return unsearchedTop < search.bottom();
     }
 
     /** What is left of the search. */
-    Search rest(Search search) {
+    public Search rest(Search search) {
         return search.within(unsearchedTop, search.bottom(), search.limit() - entries.size());
     }
 
-    Findings followedBy(Findings more) {
+    public Findings followedBy(Findings more) {
         return new Findings(
                 Stream.concat(entries.stream(), more.entries.stream()).toList(), more.unsearchedTop);
     }

@@ -7,7 +7,6 @@ public final class HistoryCounters {
     /** Ranged reads of runs and block files in the archive. */
     public final LongAdder archiveReads = new LongAdder();
 
-    public final LongAdder peerCalls = new LongAdder();
     public final LongAdder uploadedBytes = new LongAdder();
     public final LongAdder downloadedBytes = new LongAdder();
     public final LongAdder scrubbedBytes = new LongAdder();

@@ -1,17 +1,18 @@
 package tipfleet.storage.history;
 
-import java.io.IOException;
-import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import tipfleet.storage.run.Search;
 
-/** Asks another replica to search its own disk. */
+/** Asks other replicas to search their own disks. */
 @FunctionalInterface
 public interface PeerSearch {
     /** For a store that has no peers. */
-    PeerSearch NONE = (replica, _, _) -> {
-        throw new IOException(replica + " cannot be reached");
-    };
+    PeerSearch NONE = (_, search) -> CompletableFuture.completedFuture(new Findings(List.of(), search.top()));
 
-    /** Blocks for at most the timeout. */
-    Findings ask(String replica, Search search, Duration timeout) throws IOException;
+    /**
+     * Never blocks. Within about a second the result has all that those replicas could give, and the archive must give the
+     * rest. It fails with {@link HistoryUnavailableException} if the search should be refused instead.
+     */
+    CompletableFuture<Findings> ask(List<String> owners, Search search);
 }

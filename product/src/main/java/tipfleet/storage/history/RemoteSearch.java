@@ -1,15 +1,13 @@
 package tipfleet.storage.history;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
-import java.time.Duration;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.run.Catalog;
@@ -20,98 +18,113 @@ import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
 /**
- * Finishes a search that this disk could not: by asking the key's other holders in turn, and then the archive. One that
- * fails or has only the newer runs hands on at once, and one that is slow gets a hedge beside it. The first complete
- * answer wins. Only a run that was really read counts as searched, so a failure never looks like "not found".
+ * Finishes a search that this disk could not: with the key's other owners, and then with the archive. Only a run that was
+ * really read counts as searched, so a failure never looks like "not found".
  */
 final class RemoteSearch {
-    /** About twice a slow round trip between small machines. */
-    private static final long HEDGE_NANOS = 6_000_000;
-
-    /** The archive takes 30 ms a read and charges for each, so it is not asked for a mere hiccup. */
-    private static final long ARCHIVE_HEDGE_NANOS = 40_000_000;
-
     /** Filters spare most of them any further read. */
     private static final int RUNS_AT_ONCE = 16;
 
-    private static final int CACHE_BYTES = 8 << 20;
+    /** A read of the archive takes a millisecond of a small core, so searches beyond these wait a little, and are refused. */
+    private static final int ARCHIVE_SEARCHES_AT_ONCE = 32;
+
+    private static final long LONGEST_QUEUED_NANOS = 500_000_000;
+
+    /** Few enough that a result which nobody asks for again dies before a collection promotes it. A power of two. */
+    private static final int REMEMBERED = 512;
+
+    private static final int LARGEST_REMEMBERED_BYTES = 64 << 10;
+
+    /** After this long, owners that lacked a run may have it. */
+    private static final long SHORTFALL_NANOS = 1_000_000_000;
+
+    private record Result(Search search, Findings findings, long foundNanos) {}
 
     private final LocalRuns local;
     private final ArchivedRuns archived;
     private final PeerSearch peers;
-    private final HistoryCounters counters;
+    private final Semaphore archiveTurns = new Semaphore(ARCHIVE_SEARCHES_AT_ONCE, true);
 
-    /** Answers never change, so a hot old key costs its owner one call from each replica for each segment. */
-    private final Cache<Search, List<RunEntry>> recent = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(CACHE_BYTES)
-            .weigher((Search _, List<RunEntry> found) -> 256
-                    + found.stream()
-                            .mapToInt(entry -> 64 + entry.value().length())
-                            .sum())
-            .build();
+    /** Answers never change. This brings one to the query that is tried again, and spares a hot key's owner. */
+    private final AtomicReferenceArray<@Nullable Result> recent = new AtomicReferenceArray<>(REMEMBERED);
 
-    RemoteSearch(LocalRuns local, ArchivedRuns archived, PeerSearch peers, HistoryCounters counters) {
+    RemoteSearch(LocalRuns local, ArchivedRuns archived, PeerSearch peers) {
         this.local = local;
         this.archived = archived;
         this.peers = peers;
-        this.counters = counters;
     }
 
-    /** Throws {@link NotCoveredException} unless this thread may wait. */
-    List<RunEntry> finish(Search search, Findings start, Catalog catalog, Duties duties) {
-        List<RunEntry> found = recent.getIfPresent(search);
-        if (found == null) {
-            found = race(search, start, catalog, duties);
-            recent.put(search, found);
+    /** Throws {@link NotCoveredException} unless the answer is remembered or this thread may wait. */
+    List<RunEntry> finish(Search search, Findings here, Catalog catalog, Duties duties) {
+        try {
+            Findings found = recall(search);
+            found = found == null ? askOwners(search, here, duties) : found;
+            if (!found.complete(search)) {
+                found = remember(search, found.followedBy(askArchive(found.rest(search), catalog)));
+            }
+            if (!found.complete(search)) {
+                throw new IOException("the catalog has no run at height " + found.unsearchedTop());
+            }
+            return found.entries();
+        } catch (IOException e) {
+            throw new HistoryUnavailableException("neither an owner nor the archive gave old history: " + e, e);
         }
-        return found;
     }
 
-    private List<RunEntry> race(Search search, Findings start, Catalog catalog, Duties duties) {
-        long deadlineNanos = SlowReads.deadlineNanos();
+    private Findings askOwners(Search search, Findings here, Duties duties) throws IOException {
         List<String> holders = duties.holders(search.kind(), search.key().point());
-        BlockingQueue<CompletableFuture<Findings>> ended = new LinkedBlockingQueue<>();
-        Findings best = start;
-        Exception failure = null;
-        for (int asked = 0, pending = 0; pending > 0 || asked <= holders.size(); ) {
-            if (asked <= holders.size()) {
-                String holder = asked < holders.size() ? holders.get(asked) : null;
-                CompletableFuture<Findings> attempt = Parallel.start(
-                        best, from -> from.followedBy(ask(holder, from.rest(search), catalog, deadlineNanos)));
-                var _ = attempt.whenComplete((_, _) -> ended.add(attempt));
-                asked++;
-                pending++;
-            }
-            long left = SlowReads.timeLeft().toNanos();
-            long patience = asked < holders.size() ? HEDGE_NANOS : asked == holders.size() ? ARCHIVE_HEDGE_NANOS : left;
-            try {
-                CompletableFuture<Findings> attempt = ended.poll(Math.min(left, patience), TimeUnit.NANOSECONDS);
-                if (attempt != null) {
-                    pending--;
-                    Findings found = Parallel.await(attempt);
-                    best = found.unsearchedTop() < best.unsearchedTop() ? found : best;
-                }
-            } catch (IOException e) {
-                failure = e;
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new HistoryUnavailableException("the replica is stopping", e);
-            }
-            if (best.complete(search)) {
-                return best.entries();
-            }
+        if (holders.isEmpty()) {
+            return here;
         }
-        throw new HistoryUnavailableException("neither an owner nor the archive gave old history: " + failure, failure);
+        CompletableFuture<Findings> answer =
+                peers.ask(holders, here.rest(search)).thenApply(more -> remember(search, here.followedBy(more)));
+        if (!SlowReads.areAllowed()) {
+            throw new NotCoveredException(answer);
+        }
+        return Parallel.await(answer);
     }
 
-    private Findings ask(@Nullable String holder, Search search, Catalog catalog, long deadlineNanos)
-            throws IOException {
-        if (holder == null) {
-            return searchArchive(search, catalog, deadlineNanos);
+    private Findings askArchive(Search search, Catalog catalog) throws IOException {
+        try {
+            if (!archiveTurns.tryAcquire(
+                    Math.min(SlowReads.timeLeft().toNanos(), LONGEST_QUEUED_NANOS), TimeUnit.NANOSECONDS)) {
+                throw new IOException("too many searches are waiting for the archive");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the replica is stopping");
         }
-        counters.peerCalls.increment();
-        return peers.ask(holder, search, Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+        try {
+            return searchArchive(search, catalog, SlowReads.deadlineNanos());
+        } finally {
+            archiveTurns.release();
+        }
+    }
+
+    private @Nullable Findings recall(Search search) {
+        Result result = recent.get(slot(search));
+        boolean usable = result != null
+                && result.search().equals(search)
+                && (result.findings().complete(search) || System.nanoTime() - result.foundNanos() < SHORTFALL_NANOS);
+        return result != null && usable ? result.findings() : null;
+    }
+
+    private Findings remember(Search search, Findings findings) {
+        int bytes = 0;
+        for (RunEntry entry : findings.entries()) {
+            bytes += entry.value().length();
+        }
+        if (bytes <= LARGEST_REMEMBERED_BYTES) {
+            recent.set(slot(search), new Result(search, findings, System.nanoTime()));
+        }
+        return findings;
+    }
+
+    private static int slot(Search search) {
+        return (int) Shards.mix(
+                        search.key().point() + search.limit(),
+                        search.top() + search.beforeIndex() + search.kind().hashCode())
+                & (REMEMBERED - 1);
     }
 
     private Findings searchArchive(Search search, Catalog catalog, long deadlineNanos) throws IOException {

@@ -67,7 +67,7 @@ public final class SharedHistory implements AutoCloseable {
         retention = new Retention(local, host.budget(), host.sealed(), catalog, this::duties, timing);
         PartFiles files = new PartFiles(host.staging(), host.budget(), local, archived, retention, counters);
         SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, timing);
-        remote = new RemoteSearch(local, archived, peers, counters);
+        remote = new RemoteSearch(local, archived, peers);
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog);
         refiller = new Refiller(tools, merger);

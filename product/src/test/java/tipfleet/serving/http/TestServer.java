@@ -27,6 +27,7 @@ import tipfleet.serving.api.ListSnapshot;
 import tipfleet.serving.api.RpcHandler;
 import tipfleet.serving.replica.QueryPort;
 import tipfleet.serving.rpc.JsonRpc;
+import tipfleet.storage.history.Findings;
 
 /** A real query server on a free port, at tip A9 of the {@link Sample}. Closing it checks that no pin leaked. */
 public final class TestServer implements AutoCloseable {
@@ -58,7 +59,14 @@ public final class TestServer implements AutoCloseable {
 
     public TestServer(QueryLimits limits, RpcHandler rpc) {
         source = new SnapshotSource(gate, rpc, disk, new QueryMetrics(registry), limits.queueDelay());
-        server = QueryPort.start("test", new Endpoint("127.0.0.1", 0), limits, NETWORK, source, loops);
+        server = QueryPort.start(
+                "test",
+                new Endpoint("127.0.0.1", 0),
+                limits,
+                NETWORK,
+                source,
+                search -> new Findings(List.of(), search.top()),
+                loops);
     }
 
     public static QueryLimits limits(int connections, long bufferedBytes, Duration timeouts) {

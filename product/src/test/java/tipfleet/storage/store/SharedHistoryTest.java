@@ -93,7 +93,7 @@ class SharedHistoryTest {
                             .run();
                 }
             }
-            assertThat(fleet.peerCalls()).isPositive();
+            assertThat(fleet.peerCalls.get()).isPositive();
         }
     }
 
@@ -255,7 +255,10 @@ class SharedHistoryTest {
 
     @Test
     void aTimeOutThatIsReadAsNotFoundIsCaught() {
-        assertCaught(new Edit("storage.history.RemoteSearch", "failure = e;", "return best.entries();"));
+        assertCaught(new Edit(
+                "storage.history.RemoteSearch",
+                "} catch (IOException e) {",
+                "} catch (IOException e) { if (search != null) return here.entries();"));
     }
 
     private void assertCaught(Edit bug) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -57,6 +58,7 @@ final class StoreFleet implements AutoCloseable {
 
     final Set<String> silent = ConcurrentHashMap.newKeySet();
 
+    final AtomicLong peerCalls = new AtomicLong();
     final Set<String> skippedTasks = new HashSet<>();
 
     private final Path folder;
@@ -166,12 +168,6 @@ final class StoreFleet implements AutoCloseable {
         return Stores.holds(stores.get(id), chain.getLast().hash());
     }
 
-    long peerCalls() {
-        return stores.values().stream()
-                .mapToLong(store -> store.counters().peerCalls.sum())
-                .sum();
-    }
-
     @Override
     public void close() {
         stores.values().forEach(BlockStore::close);
@@ -245,11 +241,15 @@ final class StoreFleet implements AutoCloseable {
         stores.forEach((id, store) -> store.assign(new Duties(id, owners, owners.replicas())));
     }
 
-    private Findings ask(String replica, Search search, Duration timeout) throws IOException {
-        BlockStore peer = reachable.get(replica);
-        if (peer == null || silent.contains(replica)) {
-            throw new IOException(replica + " gave no answer in " + timeout);
+    private CompletableFuture<Findings> ask(List<String> owners, Search search) {
+        Findings found = new Findings(List.of(), search.top());
+        for (String owner : owners) {
+            BlockStore peer = reachable.get(owner);
+            if (peer != null && !silent.contains(owner) && !found.complete(search)) {
+                peerCalls.incrementAndGet();
+                found = found.followedBy(peer.search(found.rest(search)));
+            }
         }
-        return peer.search(search);
+        return CompletableFuture.completedFuture(found);
     }
 }

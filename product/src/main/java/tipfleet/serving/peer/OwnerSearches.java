@@ -1,0 +1,213 @@
+package tipfleet.serving.peer;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Network;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.PeerSearch;
+import tipfleet.storage.run.Search;
+
+/**
+ * Asks a key's owners in turn. One that is unreachable, or has only the newer runs, hands on to the next at once. One that
+ * is slow gets a hedge beside it.
+ *
+ * <p>When a whole fleet is short of processor time, every owner is slow, and more calls would only make it slower. So
+ * hedges are paid for from a budget that ordinary searches fill, and so is turning to the archive because owners are
+ * slow. Past the budget, or with too many searches under way, a search is refused.
+ */
+public final class OwnerSearches implements PeerSearch, AutoCloseable {
+    /** About twice a slow round trip between small machines. */
+    private static final long HEDGE_NANOS = 8_000_000;
+
+    /** An owner that is silent for longer is paused or cut off, and the next is asked whatever the budget. */
+    private static final long FAIL_OVER_NANOS = 250_000_000;
+
+    private static final int SEARCHES_PER_HEDGE = 20;
+    private static final int MOST_SAVED_HEDGES = 50;
+    private static final int MOST_UNDER_WAY = 512;
+
+    private final Network network;
+    private final EventLoop loop;
+    private final LongAdder calls = new LongAdder();
+    private final Map<String, SearchLink> links = new HashMap<>();
+    private Map<String, Endpoint> endpoints = Map.of();
+    private int credit = SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES;
+    private int underWay;
+
+    /** A search that begins on that loop needs no other thread, so it should be one that answers queries. */
+    public OwnerSearches(Network network, EventLoop loop) {
+        this.network = network;
+        this.loop = loop;
+    }
+
+    /** Searches sent, hedges included. */
+    public long calls() {
+        return calls.sum();
+    }
+
+    /** Names the query port of each live replica. */
+    public void replicasChanged(Map<String, Endpoint> live) {
+        onLoop(() -> {
+            endpoints = live;
+            for (String id : List.copyOf(links.keySet())) {
+                SearchLink link = links.get(id);
+                if (link != null && !link.endpoint().equals(live.get(id))) {
+                    links.remove(id);
+                    link.close();
+                }
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Findings> ask(List<String> owners, Search search) {
+        Race race = new Race(owners, search);
+        if (!onLoop(race::start)) {
+            race.refuse("the replica is stopping");
+        }
+        return race.result;
+    }
+
+    @Override
+    public void close() {
+        replicasChanged(Map.of());
+    }
+
+    private boolean onLoop(Runnable task) {
+        try {
+            if (loop.inEventLoop()) {
+                task.run();
+            } else {
+                loop.execute(task);
+            }
+            return true;
+        } catch (RejectedExecutionException e) {
+            return false;
+        }
+    }
+
+    private boolean takeHedge() {
+        boolean affordable = credit >= SEARCHES_PER_HEDGE;
+        credit -= affordable ? SEARCHES_PER_HEDGE : 0;
+        return affordable;
+    }
+
+    private @Nullable SearchLink link(String id) {
+        Endpoint endpoint = endpoints.get(id);
+        return endpoint == null ? null : links.computeIfAbsent(id, _ -> new SearchLink(network, loop, endpoint));
+    }
+
+    private final class Race {
+        private final CompletableFuture<Findings> result = new CompletableFuture<>();
+        private final List<String> unasked;
+        private final Search search;
+        private Findings best;
+        private int pending;
+        private @Nullable Future<?> timer;
+
+        Race(List<String> owners, Search search) {
+            this.unasked = new ArrayList<>(owners);
+            this.search = search;
+            this.best = new Findings(List.of(), search.top());
+        }
+
+        void start() {
+            if (underWay >= MOST_UNDER_WAY) {
+                refuse("too many searches are waiting for other replicas");
+                return;
+            }
+            underWay++;
+            credit = Math.min(credit + 1, SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES);
+            SearchLink first = unasked.isEmpty() ? null : links.get(unasked.getFirst());
+            if (first != null && first.backlogNanos(System.nanoTime()) > HEDGE_NANOS) {
+                // It is known to be slow, and going to the next one first costs no extra call.
+                Collections.rotate(unasked, -1);
+            }
+            askNext();
+        }
+
+        void refuse(String reason) {
+            result.completeExceptionally(new HistoryUnavailableException(reason, null));
+        }
+
+        private void askNext() {
+            Findings from = best;
+            while (!unasked.isEmpty()) {
+                SearchLink link = link(unasked.removeFirst());
+                if (link != null && link.ask(from.rest(search), System.nanoTime(), found -> answered(from, found))) {
+                    calls.increment();
+                    pending++;
+                    after(HEDGE_NANOS, this::slow);
+                    return;
+                }
+            }
+            if (pending == 0) {
+                end();
+                result.complete(best);
+            }
+        }
+
+        private void answered(Findings from, @Nullable Findings found) {
+            if (result.isDone()) {
+                return;
+            }
+            pending--;
+            best = found != null && found.unsearchedTop() < best.unsearchedTop() ? from.followedBy(found) : best;
+            if (best.complete(search)) {
+                end();
+                result.complete(best);
+            } else {
+                askNext();
+            }
+        }
+
+        private void slow() {
+            after(FAIL_OVER_NANOS, this::silent);
+            if (!unasked.isEmpty() && takeHedge()) {
+                askNext();
+            }
+        }
+
+        private void silent() {
+            if (!unasked.isEmpty()) {
+                after(FAIL_OVER_NANOS, this::silent);
+                askNext();
+                return;
+            }
+            end();
+            if (takeHedge()) {
+                result.complete(best);
+            } else {
+                refuse("the owners of old history are too slow");
+            }
+        }
+
+        private void after(long nanos, Runnable task) {
+            cancelTimer();
+            timer = loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
+        }
+
+        private void end() {
+            underWay--;
+            cancelTimer();
+        }
+
+        private void cancelTimer() {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+        }
+    }
+}

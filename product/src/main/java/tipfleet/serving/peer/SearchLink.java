@@ -1,0 +1,113 @@
+package tipfleet.serving.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Dialer;
+import tipfleet.runtime.net.Network;
+import tipfleet.serving.link.ProtocolSwitch;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.run.Search;
+
+/** This replica's link to one other. It is dialled at the first search and then kept. Its event loop owns it. */
+final class SearchLink implements AutoCloseable {
+    /** TCP backs off for minutes after a partition, so a link that has been stuck for this long is dialled afresh. */
+    private static final long STUCK_NANOS = 2_000_000_000;
+
+    private record Asked(Search search, long askedNanos, Consumer<@Nullable Findings> answer) {}
+
+    private final Endpoint endpoint;
+    private final Dialer dialer;
+    private final Deque<Asked> unanswered = new ArrayDeque<>();
+    private @Nullable Channel open;
+
+    /** Searches wait for the first connection, but not for a later one: that peer is more likely dead. */
+    private boolean hasFailed;
+
+    SearchLink(Network network, EventLoop loop, Endpoint endpoint) {
+        this.endpoint = endpoint;
+        dialer = network.dialUpgraded(loop, endpoint, this::connecting, SearchFrames.PROTOCOL, this::opened);
+    }
+
+    Endpoint endpoint() {
+        return endpoint;
+    }
+
+    /** For how long the oldest search has gone unanswered. */
+    long backlogNanos(long nowNanos) {
+        return unanswered.isEmpty() ? 0 : nowNanos - unanswered.getFirst().askedNanos();
+    }
+
+    /** Returns false if the peer cannot be reached. Otherwise {@code answer} hears later, with null if the link fails. */
+    boolean ask(Search search, long nowNanos, Consumer<@Nullable Findings> answer) {
+        Channel channel = open;
+        if (backlogNanos(nowNanos) > STUCK_NANOS) {
+            if (channel != null) {
+                channel.close();
+            }
+            return false;
+        }
+        if (channel == null && hasFailed) {
+            return false;
+        }
+        unanswered.add(new Asked(search, nowNanos, answer));
+        if (channel != null) {
+            channel.writeAndFlush(SearchFrames.encode(search, channel.alloc()), channel.voidPromise());
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        dialer.close();
+        failed();
+    }
+
+    private ChannelHandler connecting() {
+        return new ProtocolSwitch(endpoint, SearchFrames.PROTOCOL) {
+            @Override
+            public void handlerAdded(ChannelHandlerContext context) {
+                context.channel().closeFuture().addListener(_ -> failed());
+            }
+        };
+    }
+
+    private void opened(Channel channel) {
+        open = channel;
+        channel.pipeline().addLast(SearchFrames.findingsDecoder(), new Receiving());
+        unanswered.forEach(asked -> channel.write(SearchFrames.encode(asked.search(), channel.alloc())));
+        channel.flush();
+    }
+
+    private void failed() {
+        open = null;
+        hasFailed = true;
+        while (!unanswered.isEmpty()) {
+            unanswered.removeFirst().answer().accept(null);
+        }
+    }
+
+    private final class Receiving extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            // Frames of a connection that has failed answer searches that were given up.
+            if (context.channel().equals(open)) {
+                Findings findings = SearchFrames.decodeFindings(frame);
+                unanswered.removeFirst().answer().accept(findings);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
+}

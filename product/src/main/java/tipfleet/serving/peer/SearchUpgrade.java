@@ -1,0 +1,76 @@
+package tipfleet.serving.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpRequest;
+import java.io.IOException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.runtime.net.Network;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.http.Upgrade;
+import tipfleet.serving.link.ProtocolSwitch;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.run.Search;
+
+/**
+ * Lets the fleet's other replicas open search links on this one's query port. A search takes microseconds, needs no tip
+ * and waits for nobody, so it is answered on the event loop, even while this replica refuses queries.
+ */
+public final class SearchUpgrade implements Upgrade {
+    private static final Logger LOG = LoggerFactory.getLogger(SearchUpgrade.class);
+
+    private final Network network;
+    private final Function<Search, Findings> history;
+
+    public SearchUpgrade(Network network, Function<Search, Findings> history) {
+        this.network = network;
+        this.history = history;
+    }
+
+    @Override
+    public String protocol() {
+        return SearchFrames.PROTOCOL;
+    }
+
+    @Override
+    public void take(Channel channel, HttpRequest request, Backend backend) {
+        ProtocolSwitch.accept(channel, SearchFrames.PROTOCOL);
+        network.acceptUpgraded(channel, SearchFrames.PROTOCOL, proved -> {
+            // The link is silent while it is idle, so only this finds a peer whose machine has vanished.
+            proved.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            proved.pipeline().addLast(SearchFrames.searchDecoder(), new Answering());
+        });
+    }
+
+    private final class Answering extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            Findings findings = history.apply(SearchFrames.decodeSearch(frame));
+            context.write(SearchFrames.encode(findings, context.alloc()), context.voidPromise());
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            context.flush();
+        }
+
+        /** A peer that stops reading is not read either, so its answers cannot pile up here. */
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            context.channel().config().setAutoRead(context.channel().isWritable());
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException)) {
+                LOG.warn("closing the search link of {}: {}", context.channel().remoteAddress(), cause.toString());
+            }
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package tipfleet.serving.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.runtime.net.Credentials;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.os.Resources;
+import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.answer.SnapshotSource;
+import tipfleet.serving.http.QueryLimits;
+import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.replica.QueryPort;
+import tipfleet.storage.history.Findings;
+import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.RunKey;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.Search;
+
+/** Real links to query ports whose owners each have some heights, and may stall. */
+class OwnerSearchesTest {
+    private static final Search SEARCH =
+            new Search(RunKind.HISTORY, new RunKey(1, 2, 3, 4, 5), 9, Search.WHOLE_BLOCK, 0, 100);
+    private static final List<String> BOTH = List.of("first", "second");
+
+    private final Resources open = new Resources();
+    private final Network network = Network.loopback(Credentials.generate());
+    private final OwnerSearches searches = new OwnerSearches(network, loops().next());
+    private final Map<String, Endpoint> endpoints = new HashMap<>();
+    private final CompletableFuture<Boolean> unstalled = new CompletableFuture<>();
+
+    @AfterEach
+    void stop() {
+        unstalled.complete(true);
+        searches.close();
+        open.close();
+    }
+
+    @Test
+    void anOwnerThatHasOnlyTheNewerRunsHandsOnToTheNext() {
+        start("first", search -> downTo(7, search));
+        start("second", search -> downTo(0, search));
+
+        assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
+    }
+
+    @Test
+    void whatNoOwnerHasIsLeftForTheArchiveAndNeverCountsAsSearched() {
+        start("second", search -> downTo(7, search));
+        start("first", search -> downTo(0, search)).close();
+
+        assertThat(searches.ask(List.of("gone", "first", "second"), SEARCH).join())
+                .isEqualTo(downTo(7, SEARCH));
+    }
+
+    @Test
+    void aStalledOwnerCostsAHedge() {
+        start("first", this::stall);
+        start("second", search -> downTo(0, search));
+
+        assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
+    }
+
+    @Test
+    void whenEveryOwnerIsSlowMostSearchesAreRefusedRatherThanSentToTheArchive() {
+        start("first", this::stall);
+        start("second", this::stall);
+
+        List<CompletableFuture<Findings>> results =
+                Stream.generate(() -> searches.ask(BOTH, SEARCH)).limit(400).toList();
+
+        assertThat(results.stream()
+                        .filter(result ->
+                                result.handle((found, _) -> found != null).join()))
+                .hasSizeLessThan(80);
+    }
+
+    private Findings stall(Search search) {
+        unstalled.join();
+        return downTo(0, search);
+    }
+
+    /** One entry at each height. */
+    private static Findings downTo(long lowest, Search search) {
+        return new Findings(
+                LongStream.iterate(search.top(), height -> height >= lowest, height -> height - 1)
+                        .mapToObj(height -> new RunEntry(height, 3, Bytes.wrap(new byte[(int) height])))
+                        .toList(),
+                Math.min(search.top(), lowest - 1));
+    }
+
+    private QueryServer start(String id, Function<Search, Findings> history) {
+        SnapshotSource source = QueryPort.source(new ManualGate(), new PrometheusRegistry(), QueryLimits.DEFAULT);
+        QueryServer server = open.add(QueryPort.start(
+                id, new Endpoint("127.0.0.1", 0), QueryLimits.DEFAULT, network, source, history, loops()));
+        endpoints.put(id, new Endpoint("127.0.0.1", server.port()));
+        searches.replicasChanged(Map.copyOf(endpoints));
+        return server;
+    }
+
+    private EventLoopGroup loops() {
+        EventLoopGroup loops = Transport.eventLoops("test", 1);
+        open.add(() -> Transport.stop(loops));
+        return loops;
+    }
+}
