@@ -40,6 +40,28 @@ class FleetStoriesTest {
     }
 
     @Test
+    void theRecordIsWrittenWhileTheLastReplicaFinishesAndThatOneServesThroughout() {
+        start(5);
+        world.archive.slowestMillis = 200;
+        world.importTime = (replica, block) -> (replica == 0 ? 300 : 0) * MILLISECOND;
+        world.clients.watch(_ -> true);
+
+        assertThat(world.tipLagMillis(world.publish(20)).getMaxValue()).isBetween(300L, 370L);
+        assertThat(world.clients.refusals()).isZero();
+        assertThat(replica(0).benchings()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100", "160, 240", "600, 400"})
+    void theLastFewGetAGraceThatFollowsTheFleetsSpread(long spreadMillis, long graceMillis) {
+        start(40);
+        world.importTime = (replica, block) -> (replica < 15 ? spreadMillis : 0) * MILLISECOND;
+        replica(0).importer.stall();
+
+        assertThat(lagOfNextBlock() - spreadMillis).isBetween(graceMillis, graceMillis + 80);
+    }
+
+    @Test
     void tipWaitsAndSaysWhyWhenMostAreStuck() {
         start(5);
         world.replicas.subList(0, 3).forEach(replica -> replica.importer.stall());

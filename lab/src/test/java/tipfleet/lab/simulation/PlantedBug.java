@@ -44,6 +44,7 @@ enum PlantedBug {
             new Edit("protocol.chain.Chain", "next.order() <= tipOrder() ||", "")),
     NO_LEASE_FOR_NAMED_BLOCKS("P3", new Edit("protocol.Timing", "LEASE = 1_600", "LEASE = 16_000")),
     LAST_TIP_DROPPED_AT_THE_CHOICE("P3", replica("RecentTips", "tips.size() > MOST_KEPT", "tips.size() > 1")),
+    START_DOES_NOT_WAIT_FOR_THE_LAST_FEW("P3", leader("Leader", "&& fleet.unready().isEmpty()", "")),
     POLL_NEVER_GIVES_UP("P3", poll("TipPoller", "MAX_WAIT = 700", "MAX_WAIT = 70_000")),
     DEAF_REPLICA_RENEWS_FOR_EVER(
             "P4",
@@ -64,8 +65,8 @@ enum PlantedBug {
             "P4",
             replica(
                     "ReplicaSession",
-                    "holdsTip() ? null : Refusal.CATCHING_UP",
-                    "holdsTip() ? Refusal.CUT_OFF : Refusal.CATCHING_UP")),
+                    "(servedEpoch) ? null : Refusal.CATCHING_UP",
+                    "(servedEpoch) ? Refusal.CUT_OFF : Refusal.CATCHING_UP")),
     HOLDING_BEFORE_FSYNC(
             "P5",
             new Edit(

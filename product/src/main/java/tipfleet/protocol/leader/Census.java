@@ -94,18 +94,14 @@ final class Census {
         return Math.min(durable(), fleet.heldBy(Math.ceilDiv(fleet.size(), 2)));
     }
 
-    /** The newest such block that could be the tip with no more than a small share benched in all. */
+    /** The newest block that could be the tip with no more than a small share benched in all. */
     long heldByAllButFew() {
-        return Math.min(heldByHalf(), serving.heldBy(fleet.size() - few()));
+        return Math.max(heldByAllServing(), Math.min(heldByHalf(), serving.heldBy(fleet.size() - few())));
     }
 
-    long shortGraceNanos() {
-        return policy.shortShare() * fleet.size() < 1 ? policy.doubleGraceNanos() : policy.shortGraceNanos();
-    }
-
-    /** How many more may be benched after the short grace. */
-    int roomOnBench() {
-        return few() - (fleet.size() - serving.size());
+    /** How long the last few get, given how much longer than the first half the others took. */
+    long shortGraceNanos(long spreadNanos) {
+        return policy.shortShare() * fleet.size() < 1 ? policy.doubleGraceNanos() : policy.graceNanos(spreadNanos);
     }
 
     boolean mostAreBenched() {

@@ -31,11 +31,15 @@ final class Fleet {
     private final Effects effects;
     private final Census census;
     private final Map<String, Member> members = new LinkedHashMap<>();
+    /** Those that serve the last tip, and have said that they lack the choice that has not started yet. */
+    private final Set<Member> unready = new LinkedHashSet<>();
+
     /** Until the others have reported to a new leader, a stuck replica seems to keep up with them. */
     private final long paceKnownAt;
 
     private long nextSweepAt;
     private long benchings;
+    private long graceNanos;
 
     Fleet(long electedAt, Census census, Replay log, RosterLog rosterLog, Standstill standstill, Effects effects) {
         this.standstill = standstill;
@@ -46,6 +50,7 @@ final class Fleet {
         this.census = census;
         this.paceKnownAt = electedAt + Timing.RENEWAL_INTERVAL;
         this.nextSweepAt = electedAt;
+        this.graceNanos = census.shortGraceNanos(Timing.SECOND);
         for (RosterEntry entry : log.state().roster().entries()) {
             if (entry.state() != GONE) {
                 add(new Member(entry, electedAt));
@@ -59,6 +64,10 @@ final class Fleet {
 
     Census census() {
         return census;
+    }
+
+    Set<Member> unready() {
+        return unready;
     }
 
     long benchings() {
@@ -82,14 +91,25 @@ final class Fleet {
     void place(Member member, long now) {
         census.recount(member, log.chain().lastFork());
         if (member.state == BENCHED) {
-            member.probation.observe(member.holdsTip(log.tipOrder()), census.shortGraceNanos(), now);
+            member.probation.observe(member.holdsTip(log.tipOrder()), graceNanos, now);
         }
         ReplicaState state = rightfulState(member, now);
         if (member.state == BENCHED && state == SERVING) {
             member.probation.returned(now);
         }
         move(member, state, now);
+        if (state == SERVING && !member.holdsTip(log.tipOrder())) {
+            unready.add(member);
+        } else {
+            unready.remove(member);
+        }
         nextSweepAt = Math.min(nextSweepAt, member.left ? now + SWEEP_SPACING : member.silentAt());
+    }
+
+    /** Sets and returns the grace for the choice that is being made. */
+    long beginGrace(long spreadNanos) {
+        graceNanos = census.shortGraceNanos(spreadNanos);
+        return graceNanos;
     }
 
     void bench(Member member, long now) {
@@ -110,7 +130,7 @@ final class Fleet {
         members.values().forEach(member -> census.recount(member, log.chain().lastFork()));
     }
 
-    /** Those who got to the new tip before they could join, or who lack it after all, move now. */
+    /** Must follow each choice. Those who got to the tip before they could join, or lack it, move now. */
     void tipMoved(long now) {
         for (Member member : members.values()) {
             if (member.state != GONE && member.holdings != null) {
@@ -176,7 +196,8 @@ final class Fleet {
             return BENCHED;
 
         } else if (member.state == SERVING) {
-            return member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
+            boolean hasTime = member.holdings != null && !log.state().isStarted();
+            return hasTime || member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
         } else if (member.state == BENCHED && member.holdings != null) {
             boolean mayReturn = member.probation.isOver(now) && now >= paceKnownAt;
             return isFit(member) && (mayReturn || census.mostAreBenched()) ? SERVING : BENCHED;
@@ -200,6 +221,7 @@ final class Fleet {
             boolean served = member.state == SERVING;
             member.state = state;
             if (served) {
+                unready.remove(member);
                 standstill.stoppedServing(member);
             }
             census.recount(member, log.chain().lastFork());

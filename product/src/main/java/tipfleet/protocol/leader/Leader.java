@@ -1,5 +1,6 @@
 package tipfleet.protocol.leader;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
@@ -37,7 +38,7 @@ final class Leader {
         rosterLog = new RosterLog(term, log.state().roster(), effects, now);
         this.feeds = feeds;
         fleet = new Fleet(now, new Census(policy, log, feeds), log, rosterLog, standstill, effects);
-        stragglers = new Stragglers(policy, log, fleet, standstill);
+        stragglers = new Stragglers(policy, log, fleet, standstill, now);
         grants = new Grants(term, log, served, effects);
         tipChange = new TipChange(term, log, effects, now);
     }
@@ -100,9 +101,13 @@ final class Leader {
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         Registered next = tipChange.isIdle() ? nextTip() : null;
         if (next != null) {
+            stragglers.choosing(next, now);
             tipChange.choose(log.chain().moveTip(next.hash(), policy.forkWindow(), fleet.appliedByHoldersOf(next)));
         }
         tipChange.advance(now);
+        if (tipChange.isRecorded() && fleet.unready().isEmpty()) {
+            tipChange.start();
+        }
         rosterLog.advance(now);
         grants.advance(now);
         standstill.waitingFor(waitingFor(), now);
@@ -137,7 +142,9 @@ final class Leader {
 
     boolean isHeldBackBy(Member member) {
         long progress = Math.max(log.tipOrder(), member.progress(log.chain().lastFork()));
-        return member.state == ReplicaState.SERVING && progress < fleet.census().heldByAny();
+        return fleet.unready().contains(member)
+                || (member.state == ReplicaState.SERVING
+                        && progress < fleet.census().heldByAny());
     }
 
     FleetStatus.Leading report(long now) {
@@ -187,6 +194,11 @@ final class Leader {
 
     private void startCommitted(long now) {
         tipChange.startCommitted();
+        // One that was fit to serve before the choice may have said only now that it lacks this tip.
+        for (Member late : List.copyOf(fleet.unready())) {
+            fleet.place(late, now);
+            grants.push(late, now);
+        }
         Tip tip = log.chain().tip();
         if (tip != null) {
             standstill.end(tip.block(), now).ifPresent(effects::tipWasSlow);
@@ -200,12 +212,12 @@ final class Leader {
         }
     }
 
-    /** The newest successor of the tip that is durable, and that every serving replica holds. */
+    /** The newest successor of the tip that is durable, and that all but a few of the serving replicas hold. */
     private @Nullable Registered nextTip() {
         if (log.successors().isEmpty()) {
             return null;
         }
-        long held = fleet.census().heldByAllServing();
+        long held = fleet.census().heldByAllButFew();
         for (Registered successor : log.successors().reversed()) {
             if (successor.order() <= held) {
                 return successor;
@@ -216,7 +228,7 @@ final class Leader {
 
     private Wait waitingFor() {
         if (!tipChange.isIdle()) {
-            return Wait.RECORD;
+            return tipChange.isRecorded() ? Wait.STRAGGLERS : Wait.RECORD;
         } else if (log.successors().isEmpty()) {
             return Wait.NOTHING;
         } else if (fleet.census().durable() <= log.tipOrder()) {

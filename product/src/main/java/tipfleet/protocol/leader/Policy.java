@@ -7,7 +7,7 @@ import static tipfleet.protocol.Timing.MILLISECOND;
  *
  * @param forkWindow the deepest fork that is accepted, counted from the highest tip so far
  * @param maxAhead how far above the tip a block may be registered
- * @param shortGraceNanos how long the tip waits for the last few, from when all the others hold a block
+ * @param shortGraceNanos the tip waits for the last few from half to twice this long, after all the others hold a block
  * @param shortShare the share of the fleet (at least one replica) that counts as "the last few"
  * @param longGraceNanos how long the tip waits for up to half the fleet, from when the other half holds a block
  */
@@ -27,6 +27,14 @@ public record Policy(int forkWindow, int maxAhead, long shortGraceNanos, double 
     /** The defaults, but for these limits. */
     public static Policy of(int forkWindow, int maxAhead) {
         return new Policy(forkWindow, maxAhead, DEFAULT.shortGraceNanos, DEFAULT.shortShare, DEFAULT.longGraceNanos);
+    }
+
+    /**
+     * The grace follows the fleet's own spread, so an even fleet does not wait long, and an uneven one is not benched by the
+     * dozen. If half held a block at 700 ms and all but a few at 860 ms, those few get 240 ms more.
+     */
+    long graceNanos(long spreadNanos) {
+        return Math.clamp(spreadNanos * 3 / 2, shortGraceNanos / 2, doubleGraceNanos());
     }
 
     /**

@@ -3,15 +3,18 @@ package tipfleet.protocol.leader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeMap;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Registered;
 
 /**
- * Finds the replicas that renew but are too slow. Each block has two timers: a short one that starts when all but a
- * few hold it, and a long one that starts when half do. While more than half lack it, neither runs.
+ * Finds the replicas that renew but are too slow. Each block has two timers. A long one starts when half hold it. A
+ * short one starts when all but a few do, which is when it is chosen. While more than half lack it, neither runs.
  */
 final class Stragglers {
     /** Whoever serves must have come as far as this order by this time. */
@@ -25,55 +28,68 @@ final class Stragglers {
     private final Standstill standstill;
     private final Census census;
     private final long inheritedHead;
-    private final Queue<Due> shortTimers = new PriorityQueue<>(SOONEST);
+
     private final Queue<Due> longTimers = new PriorityQueue<>(SOONEST);
+    private final NavigableMap<Long, Long> halfHeldAt = new TreeMap<>();
+    private long graceEndsAt;
     private long nextDeadline = Timing.NEVER;
 
-    Stragglers(Policy policy, Replay log, Fleet fleet, Standstill standstill) {
+    Stragglers(Policy policy, Replay log, Fleet fleet, Standstill standstill, long now) {
         this.policy = policy;
         this.log = log;
         this.fleet = fleet;
         this.standstill = standstill;
         this.census = fleet.census();
         Registered head = log.chain().head();
+        this.graceEndsAt = now + policy.doubleGraceNanos();
         this.inheritedHead = head == null ? 0 : head.order();
+    }
+
+    /** This block is being chosen. */
+    void choosing(Registered block, long now) {
+        Map.Entry<Long, Long> half = halfHeldAt.ceilingEntry(block.order());
+        graceEndsAt = now + fleet.beginGrace(half == null ? 0 : now - half.getValue());
+        halfHeldAt.headMap(block.order(), true).clear();
     }
 
     /** Benches those whose grace has run out, and returns them. */
     List<Member> advance(long now) {
-        nextDeadline = Timing.NEVER;
-        long possible = Math.max(log.tipOrder(), census.heldByAllServing());
-        long pace = census.heldByHalf();
-        if (pace <= possible) {
-            return List.of();
-        }
-        shortTimers.removeIf(due -> due.order() <= log.tipOrder());
-        longTimers.removeIf(due -> due.order() <= log.tipOrder());
-        long nearlyAll = census.heldByAllButFew();
-        if (nearlyAll > possible) {
-            start(shortTimers, nearlyAll, now + census.shortGraceNanos());
-        }
-        // The last leader may have all but used up the long grace on a block of its time.
-        long inherited = Math.min(pace, inheritedHead);
-        if (inherited > possible) {
-            start(longTimers, inherited, now + policy.doubleGraceNanos());
-        }
-        start(longTimers, pace, now + (possible > log.tipOrder() ? policy.longGraceNanos() : longGraceLeft(now)));
-
         List<Member> benched = new ArrayList<>();
-        while (firstDue(longTimers) <= now) {
-            bench(overdue(longTimers.remove(), pace), benched, now);
+        if (now >= graceEndsAt) {
+            bench(List.copyOf(fleet.unready()), benched, now);
         }
-        while (firstDue(shortTimers) <= now) {
-            List<Member> overdue = overdue(shortTimers.remove(), pace);
-            bench(overdue.size() <= census.roomOnBench() ? overdue : List.of(), benched, now);
+        nextDeadline = Timing.NEVER;
+        long pace = census.heldByHalf();
+        if (pace > log.tipOrder()) {
+            halfHeldAt.putIfAbsent(pace, now);
+            runLongTimers(pace, benched, now);
         }
-        nextDeadline = Math.min(firstDue(shortTimers), firstDue(longTimers));
         return benched;
     }
 
     long nextDeadline() {
-        return nextDeadline;
+        return fleet.unready().isEmpty() ? nextDeadline : Math.min(nextDeadline, graceEndsAt);
+    }
+
+    private void runLongTimers(long pace, List<Member> benched, long now) {
+        long possible = Math.max(log.tipOrder(), census.heldByAllServing());
+        if (pace <= possible) {
+            return;
+        }
+
+        longTimers.removeIf(due -> due.order() <= log.tipOrder());
+
+        // The last leader may have all but used up the long grace on a block of its time.
+        long inherited = Math.min(pace, inheritedHead);
+        if (inherited > possible) {
+            start(inherited, now + policy.doubleGraceNanos());
+        }
+        start(pace, now + (possible > log.tipOrder() ? policy.longGraceNanos() : longGraceLeft(now)));
+
+        while (firstDue() <= now) {
+            bench(overdue(longTimers.remove(), pace), benched, now);
+        }
+        nextDeadline = firstDue();
     }
 
     /** A fork can find a second straggler before the tip has moved, and two long graces would outlast P4's 3 s. */
@@ -82,10 +98,11 @@ final class Stragglers {
         return Math.min(policy.longGraceNanos(), Math.max(policy.doubleGraceNanos(), left));
     }
 
-    private void start(Queue<Due> timers, long order, long at) {
+    private void start(long order, long at) {
         long lastFork = log.chain().lastFork();
-        if (timers.stream().noneMatch(due -> due.order() >= order && due.lastFork() == lastFork && due.at() <= at)) {
-            timers.add(new Due(order, lastFork, at));
+        if (longTimers.stream()
+                .noneMatch(due -> due.order() >= order && due.lastFork() == lastFork && due.at() <= at)) {
+            longTimers.add(new Due(order, lastFork, at));
         }
     }
 
@@ -104,7 +121,7 @@ final class Stragglers {
         benched.addAll(overdue);
     }
 
-    private static long firstDue(Queue<Due> timers) {
-        return timers.isEmpty() ? Timing.NEVER : timers.element().at();
+    private long firstDue() {
+        return longTimers.isEmpty() ? Timing.NEVER : longTimers.element().at();
     }
 }

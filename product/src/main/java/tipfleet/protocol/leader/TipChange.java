@@ -16,6 +16,9 @@ import tipfleet.protocol.log.Command;
  * <p>The record comes before the start, so the archive knows of every tip that was served while it was answering. It comes
  * after a commit, since the record of an entry that never committed is outranked by a later term's log that lacks it.
  *
+ * <p>The leader chooses a block when all but the last few replicas hold it, so the record is written while those finish.
+ * The start waits for both.
+ *
  * <p>A new leader first finishes a choice that it finds unstarted. So does the first leader of a generation with its seed's
  * last choice, which the generation before may have served.
  */
@@ -76,17 +79,24 @@ final class TipChange {
         phase = Phase.IDLE;
     }
 
-    void advance(long now) {
-        boolean written = recordsWritten == recordsAsked;
-        if (phase == Phase.RECORDING && (written || archiveIsLate || now >= nextDeadline())) {
-            archiveIsLate = !written;
-            phase = Phase.STARTING;
-            effects.propose(term, new Command.StartTip(term, log.chain().epoch()));
-        }
+    /** Whether a choice has committed, and waits for nothing but replicas. */
+    boolean isRecorded() {
+        return phase == Phase.RECORDING && (recordsWritten == recordsAsked || archiveIsLate);
     }
 
+    void advance(long now) {
+        archiveIsLate |= now >= nextDeadline();
+    }
+
+    void start() {
+
+        phase = Phase.STARTING;
+        effects.propose(term, new Command.StartTip(term, log.chain().epoch()));
+    }
+
+    /** When it will stop waiting for the archive. */
     long nextDeadline() {
-        return phase == Phase.RECORDING ? askedAt + Timing.RECORD_PATIENCE : Timing.NEVER;
+        return phase == Phase.RECORDING && !isRecorded() ? askedAt + Timing.RECORD_PATIENCE : Timing.NEVER;
     }
 
     /** For how long a record has been waiting with none written. */

@@ -35,6 +35,11 @@ final class RecentTips {
         shown = List.copyOf(tips);
     }
 
+    /** Whether it has kept the served tip or a later one. */
+    boolean reach(long servedEpoch) {
+        return !tips.isEmpty() && tips.getLast().epoch() >= servedEpoch;
+    }
+
     void clear() {
         tips.clear();
         replacedAt.clear();

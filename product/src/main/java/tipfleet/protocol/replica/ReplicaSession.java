@@ -161,7 +161,8 @@ public final class ReplicaSession {
 
     public void tick(long now) {
         Tip tip = chain.tip();
-        if (holdings == null || leaving) {
+        boolean lostChoice = tip != null && !holdsTip() && tips.reach(tip.epoch());
+        if (holdings == null || leaving || lostChoice) {
             tips.clear();
         } else if (tip != null && holdsTip()) {
             tips.chosen(tip);
@@ -280,7 +281,8 @@ public final class ReplicaSession {
         } else if (state == ReplicaState.BENCHED) {
             return Refusal.BENCHED;
         }
-        return state == ReplicaState.SERVING && holdsTip() ? null : Refusal.CATCHING_UP;
+        // One that is still importing the chosen tip serves the last until the leader says otherwise.
+        return state == ReplicaState.SERVING && tips.reach(servedEpoch) ? null : Refusal.CATCHING_UP;
     }
 
     private boolean holdsTip() {

@@ -59,6 +59,7 @@ public record Standing(
         } else if (epoch > chosenEpoch && (refused == null || refused == Refusal.NO_TIP)) {
             return null;
         }
-        return refused == null ? Refusal.UNKNOWN_TIP : refused;
+        boolean lacksChoice = !tips.isEmpty() && epoch > tips.getLast().epoch();
+        return refused != null ? refused : lacksChoice ? Refusal.CATCHING_UP : Refusal.UNKNOWN_TIP;
     }
 }
