@@ -24,6 +24,7 @@ public final class JsonOut {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int LONG_DIGITS = 18;
+    private static final long LONG_DIGITS_LIMIT = 1_000_000_000_000_000_000L;
     private static final int LARGEST_SPARE_BYTES = 8 << 20;
     private static final int LARGEST_KEPT_BYTES = 256 << 10;
 
@@ -110,13 +111,35 @@ public final class JsonOut {
 
     /** Ethereum's form of a number that is not negative: hex digits with no leading zero. */
     public JsonOut quantity(long value) {
-        return raw("\"0x").raw(Long.toHexString(value)).raw("\"");
+        return quantity(0, value);
     }
 
     public JsonOut quantity(Amount amount) {
-        return amount.digits().length() <= LONG_DIGITS
-                ? quantity(Long.parseLong(amount.digits()))
-                : raw("\"0x").raw(amount.toBigInteger().toString(16)).raw("\"");
+        String digits = amount.digits();
+        int split = digits.length() - LONG_DIGITS;
+        if (split > LONG_DIGITS) {
+            return raw("\"0x").raw(amount.toBigInteger().toString(16)).raw("\"");
+        }
+        // Nearly every amount fits 128 bits, where BigInteger would take most of a transaction's time.
+        long upper = split > 0 ? Long.parseLong(digits, 0, split, 10) : 0;
+        long product = upper * LONG_DIGITS_LIMIT;
+        long low = product + Long.parseLong(digits, Math.max(0, split), digits.length(), 10);
+        long carry = Long.compareUnsigned(low, product) < 0 ? 1 : 0;
+        return quantity(Math.multiplyHigh(upper, LONG_DIGITS_LIMIT) + carry, low);
+    }
+
+    private JsonOut quantity(long high, long low) {
+        int bits = high != 0
+                ? 2 * Long.SIZE - Long.numberOfLeadingZeros(high)
+                : Long.SIZE - Long.numberOfLeadingZeros(low | 1);
+        int count = Math.ceilDiv(bits, 4);
+        int at = claimHex(2 * Long.BYTES);
+        put(at, high);
+        put(at + 16, low);
+        // The digits that count, and the closing quote.
+        System.arraycopy(bytes, length - 1 - count, bytes, at, count + 1);
+        length = at + count + 1;
+        return this;
     }
 
     public JsonOut hexOrNull(@Nullable Address address) {

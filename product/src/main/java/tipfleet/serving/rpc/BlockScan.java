@@ -29,12 +29,12 @@ final class BlockScan {
         this.resumed = resumed;
     }
 
-    /** Scans the only block of a call. No transaction gives less than {@code leastBytes}. */
-    void run(BlockHeader block, int leastBytes, Consumer<StoredTransaction> items) {
+    /** Scans those slices of the only block of a call. No transaction gives less than {@code leastBytes}. */
+    void run(BlockHeader block, int slices, int leastBytes, Consumer<StoredTransaction> items) {
         if (!inParts) {
             // Spares the work of writing megabytes that are sure to be taken back.
             results.requireRoom((long) block.transactionCount() * leastBytes);
-            chain.forEachTransaction(block, items);
+            chain.forEachTransaction(block, slices, items);
             return;
         }
         results.allowOneLargeTransaction();
@@ -43,7 +43,7 @@ final class BlockScan {
         }
         int start = results.json.length();
         int partBytes = resumed == null ? Results.MAX_BYTES : LATER_PART_BYTES;
-        chain.forEachTransactionUncounted(block, resumed == null ? 0 : resumed.firstIndex(), stored -> {
+        chain.forEachTransactionUncounted(block, slices, resumed == null ? 0 : resumed.firstIndex(), stored -> {
             // A part ends only after an item, so the next may begin with a comma.
             if (results.json.length() - start >= partBytes) {
                 throw new Part.Ended(new Part(BlockName.of(block), stored.index()));

@@ -6,6 +6,7 @@ import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
 import static tipfleet.serving.rpc.RpcException.Code.UNAVAILABLE;
 import static tipfleet.serving.rpc.RpcException.Code.UNKNOWN_FINALITY;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Account;
@@ -141,25 +142,47 @@ final class ChainView {
         return new BlockMember(stored);
     }
 
-    void forEachTransaction(BlockHeader block, Consumer<StoredTransaction> action) {
-        transactionsRead += block.transactionCount();
-        requireWithin(transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
-        requireBytesLeft();
-        // One at a time: a block can be larger than a worker's share of the heap.
-        snapshot.transactions(block, 0, block.transactionCount(), transaction -> {
-            bytesRead += transaction.transaction().weightBytes();
+    /** Visits the transactions in those of the block's {@link BlockMember#SLICES}. */
+    void forEachTransaction(BlockHeader block, int slices, Consumer<StoredTransaction> action) {
+        forEachRange(block, slices, 0, (first, count) -> {
+            transactionsRead += count;
+            requireWithin(transactionsRead, MAX_TRANSACTIONS_READ, "transactions");
             requireBytesLeft();
-            action.accept(transaction);
-            return true;
+            // One at a time: a block can be larger than a worker's share of the heap.
+            snapshot.transactions(block, first, count, transaction -> {
+                bytesRead += transaction.transaction().weightBytes();
+                requireBytesLeft();
+                action.accept(transaction);
+                return true;
+            });
         });
     }
 
     /** For a scan that ends by its own size, and whose client could not ask for less. */
-    void forEachTransactionUncounted(BlockHeader block, int firstIndex, Consumer<StoredTransaction> action) {
-        snapshot.transactions(block, firstIndex, block.transactionCount(), transaction -> {
-            action.accept(transaction);
-            return true;
-        });
+    void forEachTransactionUncounted(
+            BlockHeader block, int slices, int firstIndex, Consumer<StoredTransaction> action) {
+        forEachRange(
+                block,
+                slices,
+                firstIndex,
+                (first, count) -> snapshot.transactions(block, first, count, transaction -> {
+                    action.accept(transaction);
+                    return true;
+                }));
+    }
+
+    /** Gives the first index and the count of each run of neighbouring slices, leaving out what is below the lowest. */
+    private static void forEachRange(BlockHeader block, int slices, int lowest, BiConsumer<Integer, Integer> action) {
+        for (int left = slices; left != 0; ) {
+            int from = Integer.numberOfTrailingZeros(left);
+            int to = from + Integer.numberOfTrailingZeros(~(left >>> from));
+            left &= -1 << to;
+            int first = Math.max(lowest, BlockMember.firstIndex(from, block.transactionCount()));
+            int end = BlockMember.firstIndex(to, block.transactionCount());
+            if (first < end) {
+                action.accept(first, end - first);
+            }
+        }
     }
 
     void countScannedBlocks(long blocks) {

@@ -60,10 +60,13 @@ record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf add
                 : AnyOf.parse(json, field);
     }
 
-    boolean mayMatch(BlockMember block) {
-        return block.mayHaveLogs()
-                && addresses.mayBeIn(block)
-                && topics.stream().allMatch(topic -> topic.mayBeIn(block));
+    /** The slices of the block that may hold a match. */
+    int slices(BlockMember block) {
+        int slices = addresses.narrow(block.slicesWithLogs(), block);
+        for (AnyOf topic : topics) {
+            slices = topic.narrow(slices, block);
+        }
+        return slices;
     }
 
     void forEachMatch(StoredTransaction stored, Consumer<JsonSpan> action) {
@@ -120,8 +123,16 @@ record LogFilter(@Nullable Hash blockHash, Position from, Position to, AnyOf add
             return text != null && values.containsKey(text.toLowerCase(Locale.ROOT));
         }
 
-        boolean mayBeIn(BlockMember block) {
-            return isAnything() || values.values().stream().anyMatch(block::mayHave);
+        /** Those of the slices that may have one of the alternatives. */
+        int narrow(int slices, BlockMember block) {
+            if (slices == 0 || isAnything()) {
+                return slices;
+            }
+            int found = 0;
+            for (long key : values.values()) {
+                found |= block.slicesWith(key);
+            }
+            return slices & found;
         }
     }
 }

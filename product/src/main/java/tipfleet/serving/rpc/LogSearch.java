@@ -74,17 +74,15 @@ final class LogSearch {
     }
 
     private void search(BlockHeader block, boolean only) {
-        if (!filter.mayMatch(chain.member(block))) {
-            return;
-        }
+        int slices = filter.slices(chain.member(block));
         Consumer<StoredTransaction> matches = stored -> filter.forEachMatch(stored, log -> {
             results.json.separate();
             shapes.log(stored, log, false);
         });
         if (only) {
-            scan.run(block, 0, matches);
+            scan.run(block, slices, 0, matches);
         } else {
-            chain.forEachTransaction(block, matches);
+            chain.forEachTransaction(block, slices, matches);
         }
     }
 }

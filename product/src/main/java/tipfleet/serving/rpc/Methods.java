@@ -151,7 +151,7 @@ final class Methods {
 
     private void list(BlockHeader block, int leastBytes, Consumer<StoredTransaction> item) {
         json.raw("[");
-        scan.run(block, leastBytes, stored -> {
+        scan.run(block, BlockMember.ALL_SLICES, leastBytes, stored -> {
             json.separate();
             item.accept(stored);
         });

@@ -107,9 +107,10 @@ final class SubscriptionTurn {
             begin();
             shapes.openHeader(block, chain.member(block));
             json.raw("}}}\n");
-        } else if (filter.mayMatch(chain.member(block))) {
+        } else {
             chain.forEachTransactionUncounted(
                     block,
+                    filter.slices(chain.member(block)),
                     0,
                     stored -> filter.forEachMatch(stored, log -> {
                         begin();

@@ -3,7 +3,9 @@ package tipfleet.storage.blockfile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
@@ -16,6 +18,9 @@ import tipfleet.storage.ethereum.TransactionMember;
  * the block's logs. A search skips blocks by that filter, which we computed, and never by the published {@code
  * logsBloom}, which nobody may have checked. It grows with the logs, while a header's 2,048 bits fill up on a busy chain.
  *
+ * <p>The filter has each key twice: alone, and with the number of the <i>slice</i>, or sixteenth of the transactions, that
+ * it is in. So a search that has one match in a block reads a sixteenth of it.
+ *
  * <pre>
  * 1 | the filter's size (4) | filter | JSON        or the JSON alone, which then rules nothing out
  * </pre>
@@ -25,6 +30,11 @@ public final class BlockMember {
     public static final int ADDRESS = 0;
 
     public static final int MOST_TOPICS = 4;
+
+    public static final int SLICES = 16;
+
+    /** A set of slices has a bit for each. */
+    public static final int ALL_SLICES = (1 << SLICES) - 1;
 
     private static final byte FILTERED = 1;
     private static final int PREFIX_BYTES = 1 + Integer.BYTES;
@@ -92,13 +102,26 @@ public final class BlockMember {
         return json.member("header");
     }
 
-    public boolean mayHaveLogs() {
-        return mayHave(ANY_LOG);
+    /** The index of a slice's first transaction. The slice after the last gives their count. */
+    public static int firstIndex(int slice, int transactionCount) {
+        return (int) ((long) slice * transactionCount / SLICES);
     }
 
-    /** False only if no log of the block has that {@link #key}. */
-    public boolean mayHave(long key) {
-        return !isAbsent() && (logs == null || logs.mayContain(key));
+    /** Leaves out only slices that have no log. */
+    public int slicesWithLogs() {
+        return slicesWith(ANY_LOG);
+    }
+
+    /** Leaves out only slices where no log has that {@link #key}. */
+    public int slicesWith(long key) {
+        if (logs == null) {
+            return isAbsent() ? 0 : ALL_SLICES;
+        }
+        int slices = 0;
+        for (int slice = logs.mayContain(key) ? 0 : SLICES; slice < SLICES; slice++) {
+            slices |= logs.mayContain(inSlice(key, slice)) ? 1 << slice : 0;
+        }
+        return slices;
     }
 
     Bytes published() {
@@ -107,25 +130,41 @@ public final class BlockMember {
 
     private static Set<Long> keys(Block block) {
         Set<Long> keys = new HashSet<>();
-        for (Transaction transaction : block.transactions()) {
-            for (JsonSpan.Entries log =
-                            TransactionMember.logsOf(transaction.ethereum()).elements();
-                    log.next(); ) {
-                keys.add(ANY_LOG);
-                add(keys, ADDRESS, log.value().member("address"));
-                JsonSpan.Entries topic = log.value().member("topics").elements();
-                for (int field = 1; field <= MOST_TOPICS && topic.next(); field++) {
-                    add(keys, field, topic.value());
-                }
+        List<Transaction> all = block.transactions();
+        for (int i = 0; i < SLICES; i++) {
+            int slice = i;
+            for (Transaction transaction :
+                    all.subList(firstIndex(slice, all.size()), firstIndex(slice + 1, all.size()))) {
+                forEachKey(transaction, key -> {
+                    keys.add(key);
+                    keys.add(inSlice(key, slice));
+                });
             }
         }
         return keys;
     }
 
-    private static void add(Set<Long> keys, int field, JsonSpan value) {
+    private static void forEachKey(Transaction transaction, LongConsumer action) {
+        for (JsonSpan.Entries log =
+                        TransactionMember.logsOf(transaction.ethereum()).elements();
+                log.next(); ) {
+            action.accept(ANY_LOG);
+            keyIfText(ADDRESS, log.value().member("address"), action);
+            JsonSpan.Entries topic = log.value().member("topics").elements();
+            for (int field = 1; field <= MOST_TOPICS && topic.next(); field++) {
+                keyIfText(field, topic.value(), action);
+            }
+        }
+    }
+
+    private static void keyIfText(int field, JsonSpan value, LongConsumer action) {
         String text = value.text();
         if (text != null) {
-            keys.add(key(field, text));
+            action.accept(key(field, text));
         }
+    }
+
+    private static long inSlice(long key, int slice) {
+        return Mix.fold(key, 1 + slice);
     }
 }

@@ -89,6 +89,9 @@ public final class JsonSpan {
 
     /** Where the value that starts there ends: at a comma, a colon or a closing bracket of the level above it. */
     private int endOfValue(int start) {
+        if (start < to && bytes[start] == '"') {
+            return Math.min(to, closingQuote(start + 1) + 1);
+        }
         int depth = 0;
         for (int at = start; at < to; at++) {
             switch (bytes[at]) {

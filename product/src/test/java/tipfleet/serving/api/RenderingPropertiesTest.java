@@ -3,14 +3,17 @@ package tipfleet.serving.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Mappers;
@@ -32,6 +35,15 @@ class RenderingPropertiesTest {
 
         assertThat(UTF_8.decode(written).toString())
                 .isEqualTo("\"%s\"\"%s\"\"%s\"".formatted(hash, Bytes.wrap(data), address));
+    }
+
+    @Property(seed = SEED, tries = 10_000)
+    void aQuantityIsTheAmountInHex(@ForAll @IntRange(max = 140) int bits, @ForAll long seed, @ForAll boolean round) {
+        BigInteger value = round ? BigInteger.ONE.shiftLeft(bits) : new BigInteger(bits, new Random(seed));
+
+        assertThat(UTF_8.decode(json.begin().quantity(Amount.of(value)).finish())
+                        .toString())
+                .isEqualTo("\"0x" + value.toString(16) + '"');
     }
 
     @Property(seed = SEED)

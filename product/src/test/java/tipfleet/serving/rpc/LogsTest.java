@@ -9,12 +9,16 @@ import static tipfleet.serving.rpc.RpcFixture.payment;
 import static tipfleet.serving.rpc.RpcFixture.request;
 import static tipfleet.serving.rpc.RpcFixture.transactionHash;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,14 +108,12 @@ class LogsTest {
     }
 
     @Test
-    void onlyBlocksThatMayHoldAMatchCountAgainstTheLimit() {
+    void onlySlicesThatMayHoldAMatchCountAgainstTheLimit() {
         List<Transaction> many = LongStream.rangeClosed(0, ChainView.MAX_TRANSACTIONS_READ)
-                .mapToObj(i -> payment(i, ""))
+                .mapToObj(i -> i % 10_000 == 0 ? withLogs(i, "{'address':'$B'}") : payment(i, ""))
                 .toList();
-        List<Transaction> withOneLog = new ArrayList<>(many);
-        withOneLog.add(withLogs(-1, "{'address':'$B'}"));
 
-        rpc.add("", many).add("{}", withOneLog);
+        rpc.add("", many).add("{}", many);
 
         assertThat(rpc.result("eth_getLogs", expand("{'fromBlock':'0x64','address':'$A'}")))
                 .hasSize(2);
@@ -119,6 +121,23 @@ class LogsTest {
                         .at("/error/message")
                         .stringValue())
                 .startsWith("block range too large");
+    }
+
+    @Property(seed = "1", tries = 200)
+    void theFilterHidesNoLogInABlockOfAnySize(@ForAll @Size(max = 70) List<@IntRange(max = 9) Integer> topics) {
+        RpcFixture ledger = new RpcFixture()
+                .add(
+                        "{}",
+                        IntStream.range(0, topics.size())
+                                .mapToObj(i -> withLogs(i, "{'topics':['" + blockHash(topics.get(i)) + "']}"))
+                                .toList());
+
+        assertThat(ledger.result("eth_getLogs", "{'topics':[['" + blockHash(0) + "','" + blockHash(1) + "']]}"))
+                .map(log -> Integer.decode(log.get("transactionIndex").stringValue()))
+                .isEqualTo(IntStream.range(0, topics.size())
+                        .filter(i -> topics.get(i) < 2)
+                        .boxed()
+                        .toList());
     }
 
     @Test

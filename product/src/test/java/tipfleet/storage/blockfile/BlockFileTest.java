@@ -73,13 +73,15 @@ class BlockFileTest {
         BlockMember member = new BlockMember(BlockMember.store(block));
 
         assertThat(roundTrip(block, folder.resolve("logs"))).isEqualTo(block);
-        assertThat(BlockMember.store(block)).hasToString("0x010000000815000023184018087b7d");
-        assertThat(member.mayHave(BlockMember.key(BlockMember.ADDRESS, "0xab"))).isTrue();
-        assertThat(member.mayHave(BlockMember.key(1, "0x01"))).isTrue();
-        assertThat(member.mayHave(BlockMember.key(2, "0x01"))).isFalse();
-        assertThat(new BlockMember(published).mayHave(BlockMember.key(2, "0x01")))
+        assertThat(BlockMember.store(block)).hasToString("0x01000000101502002312501908044900101d400c427b7d");
+        int lastSlice = 1 << (BlockMember.SLICES - 1);
+        assertThat(member.slicesWith(BlockMember.key(BlockMember.ADDRESS, "0xab")))
+                .isEqualTo(lastSlice);
+        assertThat(member.slicesWith(BlockMember.key(1, "0x01"))).isEqualTo(lastSlice);
+        assertThat(member.slicesWith(BlockMember.key(2, "0x01"))).isZero();
+        assertThat(new BlockMember(published).slicesWith(BlockMember.key(2, "0x01")))
                 .as("format 1 has no filter, and rules nothing out")
-                .isTrue();
+                .isEqualTo(BlockMember.ALL_SLICES);
     }
 
     @Test
