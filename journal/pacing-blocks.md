@@ -1,5 +1,7 @@
 # Pacing blocks on machines with a quota
 
+Only pacing lowers the stalls that set the waits. Each replica paced itself at first; now [the feed sets one pace](pushing-blocks.md).
+
 ## The problem
 
 On 83 one-core machines, p99 was 32 ms against a target of 10, a block took 0.9 s to arrive, and the machines were only half

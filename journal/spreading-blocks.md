@@ -1,5 +1,7 @@
 # Spreading blocks
 
+A pull mesh beat pushed trees under faults in a simulator. It now only repairs: see [pushing-blocks.md](pushing-blocks.md).
+
 ## The problem
 
 400 replicas need 25 MB every 2 s, and the tip waits for the last of them. Trials on one-core machines had shown round

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The last sentence of P2, on real processes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -29,8 +30,16 @@ class WholeBranchesIT {
 
     @Test
     void aPaymentInTheNewestBlockOfBothBranchesIsNeverMissing(@TempDir Path directory) throws Exception {
-        try (var running =
-                new UpFleet(directory.resolve("fleet"), "--replicas", 2, "--coordinators", 1, "--ledger", "none")) {
+        try (var running = new UpFleet(
+                directory.resolve("fleet"),
+                "--replicas",
+                2,
+                "--coordinators",
+                1,
+                "--ledger",
+                "none",
+                "--disk-budget",
+                "200MB")) {
             fleet = running;
             Block forkPoint = ledger.first(100);
             forkPoint.json().putArray("transactions");
@@ -70,6 +79,13 @@ class WholeBranchesIT {
             Launcher.Result late = publish(directory, byHand);
             assertThat(late.out()).contains("abandoned 106:").doesNotContain("tip 106:");
 
+            // Half of the run's room, which is a tenth of the budget, and a little more.
+            Block large = withData(ledger.after(forkPoint, 0), 11_000_000);
+            stage(large);
+            assertThat(fleet.offer("?head=false", withData(ledger.after(large, 0), 11_000_000))
+                            .at("/error/code"))
+                    .isEqualTo("too_many_staged");
+
             watching = false;
             assertThat(watcher.get())
                     .contains(byHand.getLast().hash(), byCommand.getLast().hash())
@@ -88,6 +104,13 @@ class WholeBranchesIT {
                 .forEachOrdered(branch::add);
         branch.getLast().json().putArray("transactions").add(payment);
         return branch;
+    }
+
+    private Block withData(Block block, int bytes) {
+        block.json()
+                .putArray("transactions")
+                .add(((ObjectNode) payment.deepCopy()).put("data", "0x" + "00".repeat(bytes)));
+        return block;
     }
 
     private void stage(Block block) {

@@ -168,8 +168,9 @@ public final class Coordinator {
             case FromFeed.Heartbeat heartbeat -> feeds.heartbeat(leader.term(), link, heartbeat, log.chain(), now);
             case FromFeed.Register(BlockInfo block, Placement placement) -> {
                 feeds.registering(link, block, now);
-                effects.propose(
-                        leader.term(), new Command.RegisterBlock(block, placement, policy.maxAhead(), Long.MAX_VALUE));
+                long room =
+                        placement.staged() ? Feeds.stagingRoom(leader.fleet().members()) : 0;
+                effects.propose(leader.term(), new Command.RegisterBlock(block, placement, policy.maxAhead(), room));
             }
         }
         leader.advance(now);

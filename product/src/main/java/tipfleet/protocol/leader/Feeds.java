@@ -1,5 +1,6 @@
 package tipfleet.protocol.leader;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -113,6 +115,21 @@ final class Feeds {
             heard(feed, now);
             feed.digests.add(block.digest());
         }
+    }
+
+    /**
+     * The bytes that a run of staged blocks may take. Every serving replica must hold the whole run beside its usual
+     * blocks, so this is a tenth of the smallest budget: 32 full-size blocks of 7.5 GB.
+     */
+    static long stagingRoom(Collection<Member> replicas) {
+        long room = Long.MAX_VALUE;
+        for (Member replica : replicas) {
+            NodeReport report = replica.nodeReport;
+            if (replica.state == ReplicaState.SERVING && report != null && report.diskBudgetBytes() > 0) {
+                room = Math.min(room, report.diskBudgetBytes() / 10);
+            }
+        }
+        return room;
     }
 
     /** Stops counting the silent. */
