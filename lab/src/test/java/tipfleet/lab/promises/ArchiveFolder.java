@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.ArchiveKeys;
 
 /** The archive of a fleet from {@code up}, and what can go wrong with it. */
@@ -34,6 +35,11 @@ final class ArchiveFolder {
         Files.createSymbolicLink(folder, other);
     }
 
+    void empty() throws IOException {
+        Folders.delete(folder);
+        Files.createDirectory(folder);
+    }
+
     void putBack() throws IOException {
         Files.delete(folder);
         Files.move(aside, folder);
@@ -48,10 +54,22 @@ final class ArchiveFolder {
 
     /** Waits until the archive has the block and its ancestors. */
     void awaitBlocks(HandLedger.Block last) {
+        awaitBlocks(last.chain().map(HandLedger.Block::hash).toList());
+    }
+
+    void awaitBlocks(List<String> hashes) {
         UpFleet.eventually(
-                () -> files(ArchiveKeys.BLOCKS).toString(),
-                names -> last.chain()
-                        .allMatch(block -> names.contains("/" + block.hash().substring(2))));
+                () -> {
+                    String names = files(ArchiveKeys.BLOCKS).toString();
+                    return hashes.stream()
+                            .filter(hash -> !names.contains("/" + hash.substring(2)))
+                            .toList();
+                },
+                List::isEmpty);
+    }
+
+    void awaitSealedHistory() {
+        UpFleet.eventually(() -> files("catalogs"), catalogs -> !catalogs.isEmpty());
     }
 
     private List<Path> files(String prefix) {

@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,22 +180,8 @@ class LostQuorumIT {
         tip = fleet.publishBranch(ledger, tip, 1);
     }
 
-    /** Only the founder knows what its founding waits for, so every running node is asked. */
     private void awaitAlarm(String text) {
-        UpFleet.eventually(
-                () -> {
-                    List<String> alarms = new ArrayList<>();
-                    for (String node : fleet.ids("coordinator")) {
-                        if (fleet.isRunning(node)) {
-                            alarms.add(Http.send(fleet.authorized(node, "/v1/fleet"))
-                                    .json()
-                                    .path("alarms")
-                                    .toString());
-                        }
-                    }
-                    return alarms.toString();
-                },
-                alarms -> alarms.contains(text));
+        UpFleet.eventually(fleet::alarmsOfRunningCoordinators, alarms -> alarms.contains(text));
     }
 
     private void wipeAndRestart(String... nodes) throws Exception {

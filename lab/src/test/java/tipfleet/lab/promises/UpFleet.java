@@ -163,6 +163,15 @@ final class UpFleet implements AutoCloseable {
         return eventually(() -> Http.send(authorized(coordinator, "/v1/fleet")).json(), wanted);
     }
 
+    /** Only a founder knows what its founding waits for, so every node is asked. */
+    String alarmsOfRunningCoordinators() {
+        return ids("coordinator").stream()
+                .filter(this::isRunning)
+                .map(node -> awaitView(node, _ -> true).path("alarms"))
+                .toList()
+                .toString();
+    }
+
     String leader() {
         return awaitView(
                         ids("coordinator").stream()

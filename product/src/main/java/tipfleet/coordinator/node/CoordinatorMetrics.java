@@ -133,6 +133,23 @@ final class CoordinatorMetrics {
                 "tipfleet_coordinator_sync_seconds",
                 "The quickest of the log's last three syncs.",
                 () -> member.status().syncNanos() / 1e9);
+        Metrics.gauge(
+                registry,
+                "tipfleet_coordinator_generation",
+                "The generation that this node runs in, or 0. It rises each time that a lost quorum returns.",
+                () -> member.status().generationNumber());
+        Metrics.gauge(
+                registry,
+                "tipfleet_coordinator_round_trip_seconds",
+                "How long this node takes to hear back from a majority.",
+                () -> member.quorumRoundTripNanos() / 1e9);
+        Metrics.gauge(
+                registry,
+                "tipfleet_coordinator_slow_nodes",
+                "Nodes that are heard from, but so slowly that they are kept from leading.",
+                () -> member.slowMembers().stream()
+                        .filter(member.members()::containsKey)
+                        .count());
     }
 
     private void work(Traffic traffic) {

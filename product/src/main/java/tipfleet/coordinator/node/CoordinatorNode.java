@@ -50,7 +50,9 @@ import tipfleet.storage.archive.Archive;
  */
 public final class CoordinatorNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
-    private static final int EXIT_REPLACED = 1;
+    /** As for a wrong setting, so that no supervisor starts the node again. */
+    private static final int EXIT_REPLACED = 2;
+
     private static final String LOG_FILE = "raft.log";
     private static final String MOVES_FILE = "moves.json";
     private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(1);

@@ -163,9 +163,7 @@ final class FleetReporter {
                                     seat,
                                     url,
                                     status.role().name().toLowerCase(Locale.ROOT),
-                                    status.generation() == null
-                                            ? 0
-                                            : status.generation().number(),
+                                    status.generationNumber(),
                                     status.term(),
                                     status.end().index(),
                                     status.version());

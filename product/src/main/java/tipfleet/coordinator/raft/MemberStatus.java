@@ -46,4 +46,9 @@ public record MemberStatus(
             return this == FOLLOWER || this == LEADER;
         }
     }
+
+    /** Returns 0 unless it runs. */
+    public int generationNumber() {
+        return generation == null ? 0 : generation.number();
+    }
 }

@@ -177,6 +177,10 @@ public final class RaftMember {
                 .toList();
     }
 
+    public long quorumRoundTripNanos() {
+        return roundTrips.quorumNanos();
+    }
+
     /** While this member recovers: what it is waiting for, in words for the operator. */
     public Optional<String> obstacle() {
         return lifecycle.obstacle();
