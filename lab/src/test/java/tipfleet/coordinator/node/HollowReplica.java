@@ -32,7 +32,8 @@ import tipfleet.runtime.os.Release;
 
 /** A replica's real session over real links, with no store: it holds each block within 150 ms of hearing of it. */
 final class HollowReplica implements SessionEffects, AutoCloseable {
-    private static final long SLOWEST_IMPORT_NANOS = 150 * Timing.MILLISECOND;
+    volatile long slowestImportNanos = 150 * Timing.MILLISECOND;
+
 
     final String id;
     volatile Standing standing = Standing.AT_START;
@@ -95,7 +96,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
             newest = chain;
             loop.schedule(
                     () -> handle(now -> session.holdingsChanged(Pretence.holdingAll(newest), now)),
-                    imports ? ThreadLocalRandom.current().nextLong(SLOWEST_IMPORT_NANOS) : 0,
+                    imports ? ThreadLocalRandom.current().nextLong(slowestImportNanos) : 0,
                     NANOSECONDS);
         }
     }

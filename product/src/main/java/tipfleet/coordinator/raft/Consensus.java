@@ -51,7 +51,7 @@ final class Consensus implements Transport, StateMachine {
     private final HeartbeatFilter heartbeats = new HeartbeatFilter();
     private @Nullable Batch termOpener;
     private @Nullable Leadership leadership;
-    private @Nullable RecordWriter records;
+    private @Nullable StateRecorder records;
     private Position applied = Position.START;
 
     /**
@@ -250,7 +250,7 @@ final class Consensus implements Transport, StateMachine {
     private void lead() {
         long term = Terms.of(generation.number(), term());
         leadership = new Leadership(term(), node, listener::failed);
-        records = new RecordWriter(archive, thread, this::committed, number -> listener.recordWritten(term, number));
+        records = new StateRecorder(archive, thread, this::committed, number -> listener.recordWritten(term, number));
         listener.elected(term);
     }
 

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import tipfleet.coordinator.raft.MemberStatus.Role;
@@ -28,8 +28,8 @@ final class PeerWatch {
         peers.remove(peer);
     }
 
-    synchronized SortedMap<String, MemberStatus> recent(long nowNanos) {
-        SortedMap<String, MemberStatus> recent = new TreeMap<>();
+    synchronized NavigableMap<String, MemberStatus> recent(long nowNanos) {
+        NavigableMap<String, MemberStatus> recent = new TreeMap<>();
         peers.forEach((peer, heard) -> {
             if (nowNanos - heard.atNanos() < FRESH_NANOS) {
                 recent.put(peer, heard.status());

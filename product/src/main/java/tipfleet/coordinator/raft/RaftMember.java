@@ -8,7 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -149,8 +149,8 @@ public final class RaftMember {
     }
 
     /** This member, and the peers that it has heard from lately. */
-    public SortedMap<String, MemberStatus> members() {
-        SortedMap<String, MemberStatus> members =
+    public NavigableMap<String, MemberStatus> members() {
+        NavigableMap<String, MemberStatus> members =
                 peers.recent(host.pulseThread().nanos());
         members.put(group.self(), status());
         return members;

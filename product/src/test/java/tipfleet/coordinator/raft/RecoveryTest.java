@@ -256,9 +256,9 @@ class RecoveryTest {
         List<byte[]> early = disks(cluster);
         cluster.archive.away = true;
         cluster.run(2000);
-        Client leader = cluster.leader().client();
+        CheckingListener leader = cluster.leader().client();
         cluster.machines.forEach(SimulatedMachine::crash);
-        ReplicaChain chain = new ReplicaChain(leader.leadingTerm(), leader.applied(), Client.bytes(leader.state));
+        ReplicaChain chain = new ReplicaChain(leader.leadingTerm(), leader.applied(), CheckingListener.bytes(leader.state));
 
         cluster.archive.away = false;
         restartAll(cluster, early);

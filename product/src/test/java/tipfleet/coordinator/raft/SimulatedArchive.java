@@ -18,6 +18,8 @@ public class SimulatedArchive implements RecoveryArchive {
     /** Plants the bug "the founder does not read the records". */
     boolean hidesRecords;
 
+    int listings;
+
     private final ObjLongConsumer<Runnable> after;
     private final Random random;
     private final Set<Generation> claims = new HashSet<>();
@@ -49,6 +51,7 @@ public class SimulatedArchive implements RecoveryArchive {
 
     @Override
     public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
+        listings++;
         return call(() -> new Listing(
                 claims.stream()
                         .filter(claim -> !claim.equals(ownClaim))

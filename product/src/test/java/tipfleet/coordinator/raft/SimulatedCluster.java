@@ -25,8 +25,8 @@ final class SimulatedCluster {
         System.setProperty("org.slf4j.simpleLogger.log.tipfleet.coordinator.raft", "off");
     }
 
-    final Timeline timeline = new Timeline();
-    final History history = new History();
+    final SimulatedTime timeline = new SimulatedTime();
+    final CommitHistory history = new CommitHistory();
     final Map<SimulatedMachine, Envelope> lastSentBy = new HashMap<>();
     final Random random;
     final SimulatedArchive archive;

@@ -23,7 +23,7 @@ final class SimulatedMachine {
     long syncNanos = SimulatedCluster.millis(1);
 
     private final SimulatedCluster cluster;
-    private final Timeline timeline;
+    private final SimulatedTime timeline;
     private Life process;
 
     SimulatedMachine(SimulatedCluster cluster, Group group) {
@@ -51,7 +51,7 @@ final class SimulatedMachine {
         return process.member;
     }
 
-    Client client() {
+    CheckingListener client() {
         return process.client;
     }
 
@@ -99,7 +99,7 @@ final class SimulatedMachine {
     private final class Life implements LogFile {
         final SimulatedThread logThread = new SimulatedThread();
         final SimulatedThread quickThread = new SimulatedThread();
-        final Client client = new Client(cluster.history, this::later, this::generation);
+        final CheckingListener client = new CheckingListener(cluster.history, this::later, this::generation);
         final RaftMember member;
         SimulatedThread running = quickThread;
         long pausedUntil;

@@ -15,7 +15,7 @@ import tipfleet.protocol.Terms;
  * <p>Commands are numbers, and a state is the last command applied. They form a tree, since a founding on old disks may
  * give up commits that were never recorded. A command is <em>owed</em> if every later leader must have it.
  */
-final class History {
+final class CommitHistory {
     final Set<Long> termsLed = new HashSet<>();
     /** False once disks may go back. Then a command is owed only if it was recorded before a later one committed. */
     boolean owesEveryCommit = true;

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Simulated time: runs events in order of their moment, and then of their making. */
-final class Timeline {
+final class SimulatedTime {
     private record Event(long atNanos, long sequence, Runnable action) {}
 
     private final PriorityQueue<Event> events =

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * <p>One write is under way at a time, and each takes the newest committed state. So an archive that is slow or away
  * builds no queue, and is up to date one write after it returns.
  */
-final class RecordWriter {
-    private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
+final class StateRecorder {
+    private static final Logger LOG = LoggerFactory.getLogger(StateRecorder.class);
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
     private final RecoveryArchive archive;
@@ -28,7 +28,7 @@ final class RecordWriter {
     private boolean stopped;
     private @Nullable String trouble;
 
-    RecordWriter(RecoveryArchive archive, Scheduler thread, Supplier<Checkpoint> committed, LongConsumer onWritten) {
+    StateRecorder(RecoveryArchive archive, Scheduler thread, Supplier<Checkpoint> committed, LongConsumer onWritten) {
         this.archive = archive;
         this.thread = thread;
         this.committed = committed;

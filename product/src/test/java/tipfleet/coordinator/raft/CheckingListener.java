@@ -14,11 +14,11 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
 
 /** The user of one member. Its state is the last command applied, and it checks what the listener promises. */
-final class Client implements LogListener, StateFunctions {
+final class CheckingListener implements LogListener, StateFunctions {
     /** {@code recorded} was in the archive when the command was proposed. */
     private record Proposal(long command, long recorded) {}
 
-    private final History history;
+    private final CommitHistory history;
     private final Consumer<Runnable> whenThreadGetsThere;
     private final IntSupplier generation;
     private final Queue<Proposal> proposed = new ArrayDeque<>();
@@ -34,7 +34,7 @@ final class Client implements LogListener, StateFunctions {
     private long recordNumber;
     private long recorded;
 
-    Client(History history, Consumer<Runnable> whenThreadGetsThere, IntSupplier generation) {
+    CheckingListener(CommitHistory history, Consumer<Runnable> whenThreadGetsThere, IntSupplier generation) {
         this.history = history;
         this.whenThreadGetsThere = whenThreadGetsThere;
         this.generation = generation;

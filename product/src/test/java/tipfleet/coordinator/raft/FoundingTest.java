@@ -1,0 +1,171 @@
+package tipfleet.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tipfleet.coordinator.raft.MemberStatus.Role;
+import tipfleet.coordinator.raft.PeerMessage.Append;
+import tipfleet.coordinator.raft.PeerMessage.Claim;
+import tipfleet.coordinator.raft.PeerMessage.Report;
+import tipfleet.coordinator.raft.PeerMessage.Stopped;
+import tipfleet.coordinator.raft.PeerMessage.Vote;
+import tipfleet.protocol.StartNumbers;
+
+/** The parts of the recovery rule whose absence shows only in interleavings too narrow for random faults to find. */
+class FoundingTest {
+    private final SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+    private final SimulatedMachine a = cluster.machines.get(0);
+    private final SimulatedMachine b = cluster.machines.get(1);
+    private final SimulatedMachine c = cluster.machines.get(2);
+
+    @Test
+    void withoutTheArchiveEveryMemberMustAnswerASecondTime() {
+        cluster.archive.away = true;
+        cluster.drop = (from, to, message) -> message instanceof Stopped stopped && stopped.again();
+        restartAll();
+        cluster.run(15_000);
+        assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
+
+        cluster.drop = (from, to, message) -> false;
+        cluster.awaitProgress(1000);
+    }
+
+    @Test
+    void theArchiveIsListedOnlyAfterAMajorityHasStoppedAndTheRestHaveHadTheirTime() {
+        cluster.drop = (from, to, message) -> message instanceof Stopped;
+        int listings = cluster.archive.listings;
+        restartAll();
+        cluster.run(3000);
+        cluster.drop = (from, to, message) -> false;
+        cluster.run(1900);
+        assertThat(cluster.archive.listings).isEqualTo(listings);
+
+        cluster.awaitProgress(1000);
+    }
+
+    @Test
+    void aClaimOutlivesARestartSoNoNumberIsAnsweredTwice() {
+        List<PeerMessage> answers = new ArrayList<>();
+        a.crash();
+        b.crash();
+        cluster.run(1000);
+        cluster.drop = (from, to, message) -> message instanceof Stopped && answers.add(message);
+        send(c, null, new Claim(new Generation(9, 1), false, LogPosition.START));
+        assertThat(answers).hasSize(1);
+
+        c.crash();
+        c.start();
+        send(c, null, new Claim(new Generation(9, 2), false, LogPosition.START));
+        send(c, null, new Claim(new Generation(8, 3), false, LogPosition.START));
+        assertThat(answers).hasSize(1);
+    }
+
+    @Test
+    void aMemberWithAWorkingLeaderIgnoresAClaim() {
+        cluster.machines.forEach(machine -> send(machine, null, new Claim(new Generation(9, 1), false, LogPosition.START)));
+
+        assertThat(cluster.machines).allMatch(machine -> machine.votes() && machine.member().status().claim() == 1);
+    }
+
+    @Test
+    void raftMessagesOfAnotherGenerationAreIgnoredEvenIfItHasTheSameNumber() {
+        Generation own = c.member().status().generation();
+        Append fromALaterTerm = new Append(50, LogImage.Position.START, List.of(), 0, 0);
+
+        send(c, new Generation(own.number(), own.id() + 1), fromALaterTerm);
+        cluster.run(300);
+        assertThat(c.member().status().term()).isLessThan(50);
+
+        send(c, own, fromALaterTerm);
+        cluster.run(300);
+        assertThat(c.member().status().term()).isGreaterThanOrEqualTo(50);
+    }
+
+    @Test
+    void answersFromBeforeARestartAdmitNobody() {
+        SimulatedMachine follower = cluster.followers().getFirst();
+        List<Runnable> late = new ArrayList<>();
+        cluster.drop = (from, to, message) -> {
+            Envelope envelope = cluster.lastSentBy.get(from);
+            return message instanceof Report && late.add(() -> follower.member().receive(from.name(), envelope));
+        };
+        follower.crash();
+        follower.start();
+        cluster.run(100);
+        List<Runnable> old = List.copyOf(late);
+        assertThat(old).hasSize(2);
+
+        follower.crash();
+        follower.start();
+        old.forEach(follower::post);
+        cluster.run(1000);
+        assertThat(follower.member().status().role()).isEqualTo(Role.RECOVERING);
+    }
+
+    @Test
+    void theLeadersWordAloneAdmitsNobody() {
+        SimulatedMachine leader = cluster.leader();
+        SimulatedMachine follower = cluster.followers().getFirst();
+        cluster.drop = (from, to, message) -> message instanceof Report && !from.equals(leader);
+        follower.crash();
+        follower.start();
+        cluster.run(5000);
+
+        assertThat(follower.votes()).isFalse();
+    }
+
+    @Test
+    void aFoundingIsGivenUpIfAMemberRestartsAfterItHasAnswered() {
+        c.crash();
+        a.crash();
+        b.crash();
+        a.start();
+        b.start();
+        cluster.await("the founder asks the replicas", 3000, () -> a.client().wantsChains);
+        b.crash();
+        b.start();
+
+        cluster.await("a member runs", 10_000, a::votes);
+        assertThat(a.member().status().generationNumber()).isEqualTo(3);
+    }
+
+    @Test
+    void aVoteIsNotCountedBesideOneFromAProcessThatIsKnownToBeReplaced() {
+        Group five = new Group("a", List.of("a", "b", "c", "d", "e"));
+        StartNumberTable numbers = new StartNumberTable(five, InstantSource.system(), cluster.random);
+        VoteCounter votes = new VoteCounter(numbers);
+        assertThat(votes.admits("b", 1, new Vote(4, true))).isTrue();
+
+        numbers.learn(StartNumbers.NONE.with("b", 2));
+
+        assertThat(votes.admits("d", 1, new Vote(4, true))).isFalse();
+        assertThat(votes.admits("d", 1, new Vote(5, true))).isTrue();
+    }
+
+    @Test
+    void aLeaderKeepsTryingToRecordAndSaysWhyItCannot() {
+        cluster.archive.away = true;
+        cluster.run(1000);
+        assertThat(cluster.leader().member().status().archiveTrouble()).isEqualTo("the archive is away");
+
+        cluster.archive.away = false;
+        cluster.run(500);
+        assertThat(cluster.leader().member().status().archiveTrouble()).isNull();
+    }
+
+    private void restartAll() {
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.machines.forEach(SimulatedMachine::start);
+    }
+
+    /** In the name of some other member, under its present start number. */
+    private void send(SimulatedMachine to, Generation generation, PeerMessage message) {
+        SimulatedMachine from = to.equals(a) ? b : a;
+        Envelope envelope = new Envelope(0, 0, cluster.lastSentBy.get(from).numbers(), generation, message);
+        to.post(() -> to.member().receive(from.name(), envelope));
+        cluster.run(50);
+    }
+}
