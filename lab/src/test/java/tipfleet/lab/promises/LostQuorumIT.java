@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
+import tools.jackson.databind.JsonNode;
 
 /** How a coordinator that has lost its quorum comes back, with the archive and without. The stories share one fleet. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -134,6 +137,28 @@ class LostQuorumIT {
         }
 
         assertServesTheTip(REPLICA);
+    }
+
+    @Test
+    void aNodeOnAnotherFleetsFolderStaysOutAndSaysWhy(@TempDir Path other) throws Exception {
+        List<String> command = fleet.node(C).path("command").valueStream().map(JsonNode::asString).toList();
+        List<String> create = new ArrayList<>(command.subList(command.indexOf("coordinator"), command.size()));
+        create.set(create.indexOf("--data") + 1, other.resolve("data").toString());
+        create.set(create.indexOf("--archive") + 1, other.resolve("archive").toString());
+        create.add("--create");
+        Launcher.Result created = Launcher.run(create.toArray());
+        assertThat(created.status()).as(created.err()).isZero();
+        fleet.kill(C);
+        fleet.restoreData(C, other.resolve("data"));
+
+        restart(C);
+
+        Path log = fleet.directory().resolveSibling(C + ".restarted.log");
+        String strayFleet = created.out().replaceAll("(?s).*for fleet (\\w+).*", "$1");
+        UpFleet.eventually(() -> Files.readString(log), text -> text.contains(strayFleet));
+        advance();
+        assertThat(Http.get(fleet.url(C).resolve("/health/ready")).status()).isEqualTo(503);
+        wipeAndRestart(C);
     }
 
     @Test
