@@ -186,7 +186,7 @@ final class HollowFleet implements AutoCloseable {
 
     /** Offers a child of {@code parent}, or a first block, and offers it again to each new leader. */
     BlockInfo publishOn(BlockInfo parent) {
-        BlockInfo block = Pretence.childOf(parent);
+        BlockInfo block = FakeData.childOf(parent);
         head = block;
         if (leaderLink != null) {
             leaderLink.send(new FromFeed.Register(block));
@@ -241,7 +241,7 @@ final class HollowFleet implements AutoCloseable {
 
     private void toFeed(Outbox<FromFeed> link, ToFeed message) {
         if (message instanceof ToFeed.Leading) {
-            link.send(new FromFeed.Subscribe(Pretence.peer("feed-0"), 1));
+            link.send(new FromFeed.Subscribe(FakeData.peer("feed-0"), 1));
             leaderLink = link;
             announcedNanos = System.nanoTime();
             if (head != null) {

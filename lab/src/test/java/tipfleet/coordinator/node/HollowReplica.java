@@ -62,7 +62,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
         this.loop = loop;
         this.gaps = gaps;
         this.session = new ReplicaSession(
-                id, Pretence.addresses(id), ThreadLocalRandom.current().nextLong(), StampedChain.EMPTY, this);
+                id, FakeData.addresses(id), ThreadLocalRandom.current().nextLong(), StampedChain.EMPTY, this);
         session.reportChanged(new NodeReport(Release.VERSION, 1_250_000_000, 8_000_000_000L, 0, 7));
         this.links = CoordinatorLinks.ofReplica(network, loop, seats, this::receive);
         loop.execute(() -> chainChanged(StampedChain.EMPTY));
@@ -95,7 +95,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
             boolean imports = chain.head() != null && chain.head().order() == chain.version();
             newest = chain;
             loop.schedule(
-                    () -> handle(now -> session.holdingsChanged(Pretence.holdingAll(newest), now)),
+                    () -> handle(now -> session.holdingsChanged(FakeData.holdingAll(newest), now)),
                     imports ? ThreadLocalRandom.current().nextLong(slowestImportNanos) : 0,
                     NANOSECONDS);
         }

@@ -25,8 +25,8 @@ final class Faults {
         return scheduler.pick(faults).apply(replica);
     }
 
-    Runnable fail(CoordinatorHost node) {
-        List<Function<CoordinatorHost, Runnable>> faults = List.of(this::kill, this::pause, this::isolate);
+    Runnable fail(SimulatedCoordinator node) {
+        List<Function<SimulatedCoordinator, Runnable>> faults = List.of(this::kill, this::pause, this::isolate);
         return scheduler.pick(faults).apply(node);
     }
 
@@ -36,8 +36,8 @@ final class Faults {
 
     Runnable any() {
         ReplicaHost replica = scheduler.pick(world.replicas);
-        CoordinatorHost leader = world.raft.leader();
-        CoordinatorHost node = leader != null && scheduler.chance(0.8) ? leader : scheduler.pick(world.raft.nodes);
+        SimulatedCoordinator leader = world.raft.leader();
+        SimulatedCoordinator node = leader != null && scheduler.chance(0.8) ? leader : scheduler.pick(world.raft.nodes);
         return switch (scheduler.random.nextInt(27)) {
             case 0, 1, 2, 3 -> fail(replica);
             case 4, 5, 6 -> fail(node);
@@ -65,7 +65,7 @@ final class Faults {
         return () -> world.restartReplica(replica.index);
     }
 
-    Runnable kill(CoordinatorHost node) {
+    Runnable kill(SimulatedCoordinator node) {
         say("kill", node);
         int index = world.raft.nodes.indexOf(node);
         node.kill();
@@ -118,7 +118,7 @@ final class Faults {
         return all(world.promises.cutOff(replica.name), world.network.cut((from, to) -> from.equals(replica.name)));
     }
 
-    Runnable isolate(CoordinatorHost node) {
+    Runnable isolate(SimulatedCoordinator node) {
         say("isolate", node);
         Runnable cure = node.isolate();
         world.raft.membersChanged();
@@ -126,7 +126,7 @@ final class Faults {
     }
 
     /** One replica reaches only this node, which reaches no other. */
-    Runnable splitAround(CoordinatorHost node) {
+    Runnable splitAround(SimulatedCoordinator node) {
         String replica = scheduler.pick(world.replicas).name;
         Runnable rejoin = world.network.cut((from, to) ->
                 (from.equals(replica) && !to.equals(node.name)) || (to.equals(replica) && !from.equals(node.name)));

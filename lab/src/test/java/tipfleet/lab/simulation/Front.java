@@ -28,12 +28,12 @@ final class Front implements TipPoller.Host {
         network = world.network;
         poller = new TipPoller(
                 IntStream.range(0, world.setup.coordinators())
-                        .mapToObj(CoordinatorHost::nameOf)
+                        .mapToObj(SimulatedCoordinator::nameOf)
                         .toList(),
                 this);
     }
 
-    void connect(CoordinatorHost node) {
+    void connect(SimulatedCoordinator node) {
         record Reply(long poll, PollReply reply) {}
         Outbox<Reply> down =
                 network.link(node, host, reply -> poller.replied(node.name, reply.poll(), reply.reply(), host.clock()));

@@ -19,7 +19,7 @@ final class GatewayHost extends Host {
     final Front front;
 
     private final World world;
-    private final Map<CoordinatorHost, Roster> rosters = new LinkedHashMap<>();
+    private final Map<SimulatedCoordinator, Roster> rosters = new LinkedHashMap<>();
 
     GatewayHost(String name, World world) {
         super(name, world.scheduler);
@@ -29,7 +29,7 @@ final class GatewayHost extends Host {
     }
 
     /** Rosters come over a stream, which loses nothing. */
-    void connect(CoordinatorHost node) {
+    void connect(SimulatedCoordinator node) {
         front.connect(node);
         Outbox<RosterUpdate> link = update -> run(
                 () -> rosters.put(node, rosters.getOrDefault(node, Roster.EMPTY).apply(update)));

@@ -8,7 +8,7 @@ import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.TipId;
 
 /** One start of a coordinator node under {@link IdealRaft}. */
-final class IdealNode extends CoordinatorHost {
+final class IdealNode extends SimulatedCoordinator {
     private final IdealRaft raft;
     private final ArchiveModel archive;
     private int applied;

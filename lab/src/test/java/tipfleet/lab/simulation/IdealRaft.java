@@ -39,7 +39,7 @@ final class IdealRaft extends Raft {
 
     /** With no quorum to rejoin, nodes that restart found a generation. */
     @Override
-    CoordinatorHost newNode(int index) {
+    SimulatedCoordinator newNode(int index) {
         if (index < nodes.size() && 2 * nodes.stream().filter(Host::isAlive).count() <= nodes.size()) {
             quorumWasLost = true;
         }

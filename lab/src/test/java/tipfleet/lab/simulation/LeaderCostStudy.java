@@ -26,7 +26,7 @@ final class LeaderCostStudy {
         int joining = world.raft.log.size();
         world.importTime = (replica, block) -> 0;
 
-        CoordinatorHost leader = world.raft.leader();
+        SimulatedCoordinator leader = world.raft.leader();
         long messages = world.network.messages();
         leader.startTiming();
         var blocks = world.publish(BLOCKS);

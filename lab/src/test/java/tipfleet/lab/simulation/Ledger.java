@@ -43,7 +43,7 @@ final class Ledger {
         retry();
     }
 
-    void connect(CoordinatorHost node) {
+    void connect(SimulatedCoordinator node) {
         Outbox<ToFeed> link = new Outbox<>() {
             @Override
             public void send(ToFeed message) {
@@ -115,7 +115,7 @@ final class Ledger {
         return head;
     }
 
-    private void receive(CoordinatorHost node, Outbox<ToFeed> link, ToFeed message) {
+    private void receive(SimulatedCoordinator node, Outbox<ToFeed> link, ToFeed message) {
         if (message instanceof ToFeed.Leading && message.term() >= term) {
             term = message.term();
             subscribe = () -> {

@@ -15,7 +15,7 @@ import tipfleet.protocol.roster.RosterEntry;
  * more hostile than any real network's. {@link RealRaft} is the product's own code, recovery included.
  */
 abstract class Raft {
-    final List<CoordinatorHost> nodes = new ArrayList<>();
+    final List<SimulatedCoordinator> nodes = new ArrayList<>();
     /** The commands that have committed. */
     final List<Command> log = new ArrayList<>();
 
@@ -25,10 +25,10 @@ abstract class Raft {
     /** The newest committed state. */
     ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
 
-    CoordinatorHost leader;
+    SimulatedCoordinator leader;
 
     /** Starts a process for this seat, on its disk. */
-    abstract CoordinatorHost newNode(int index);
+    abstract SimulatedCoordinator newNode(int index);
 
     /** A node has died, paused or been isolated, or has come back. */
     abstract void membersChanged();
@@ -52,7 +52,7 @@ abstract class Raft {
     abstract void awaitLeader();
 
     /** The last node to be elected, whatever has become of it; null before the first election. */
-    CoordinatorHost leader() {
+    SimulatedCoordinator leader() {
         return leader;
     }
 

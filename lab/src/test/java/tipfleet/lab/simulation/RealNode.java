@@ -14,6 +14,7 @@ import tipfleet.coordinator.raft.Envelope;
 import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.Reach;
+import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.log.Command;
@@ -22,7 +23,7 @@ import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.poll.PollReply;
 
 /** One start of a coordinator node under {@link RealRaft}. Its threads are all the host's one. */
-final class RealNode extends CoordinatorHost implements Replication.Listener {
+final class RealNode extends SimulatedCoordinator implements Replication.Listener {
     private final RealRaft raft;
     private final Network network;
     private final Replication replication;
@@ -35,7 +36,7 @@ final class RealNode extends CoordinatorHost implements Replication.Listener {
         this.raft = raft;
         this.network = world.network;
         List<String> seats = IntStream.range(0, world.setup.coordinators())
-                .mapToObj(CoordinatorHost::nameOf)
+                .mapToObj(SimulatedCoordinator::nameOf)
                 .toList();
         RaftMember.Host host = new RaftMember.Host(
                 raft.disks.get(index),
@@ -185,8 +186,8 @@ final class RealNode extends CoordinatorHost implements Replication.Listener {
         peers.put(peer.name, network.link(this, peer, envelope -> peer.member().receive(name, envelope)));
     }
 
-    private tipfleet.coordinator.raft.Scheduler thread(Consumer<Runnable> runner) {
-        return new tipfleet.coordinator.raft.Scheduler() {
+    private TaskThread thread(Consumer<Runnable> runner) {
+        return new TaskThread() {
             @Override
             public long nanos() {
                 return clock();

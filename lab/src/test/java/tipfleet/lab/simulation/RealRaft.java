@@ -64,7 +64,7 @@ final class RealRaft extends Raft {
     }
 
     @Override
-    CoordinatorHost newNode(int index) {
+    SimulatedCoordinator newNode(int index) {
         RealNode node = new RealNode(index, this, world);
         realNodes().stream().filter(Host::isAlive).forEach(node::linkWith);
         return node;

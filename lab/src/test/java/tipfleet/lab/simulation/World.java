@@ -198,10 +198,10 @@ final class World {
         promises.nothingServedIsLost();
     }
 
-    private CoordinatorHost newCoordinator(int index) {
-        CoordinatorHost node = raft.newNode(index);
+    private SimulatedCoordinator newCoordinator(int index) {
+        SimulatedCoordinator node = raft.newNode(index);
         node.front.connect(node);
-        for (CoordinatorHost other : raft.nodes) {
+        for (SimulatedCoordinator other : raft.nodes) {
             if (other.isAlive()) {
                 node.front.connect(other);
                 other.front.connect(node);

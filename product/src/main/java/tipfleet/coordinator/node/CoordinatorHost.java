@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.Reach;
-import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.ChainEvent;
@@ -51,7 +51,7 @@ final class CoordinatorHost implements Replication.Listener {
      */
     record Observation(FleetStatus status, LivePeers peers, long tipAgeNanos, boolean leasesHaveEnded, long atNanos) {}
 
-    private final Scheduler thread;
+    private final TaskThread thread;
     private final Coordinator coordinator;
     private final DeadlineTimer timer;
     private final Replication replication;
@@ -78,7 +78,7 @@ final class CoordinatorHost implements Replication.Listener {
             RaftMember.Host raft,
             Traffic traffic)
             throws IOException {
-        this.thread = new LoopScheduler(loop);
+        this.thread = new ExecutorThread(loop);
         this.traffic = traffic;
         this.coordinator = new Coordinator(policy, new LogEffects());
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);

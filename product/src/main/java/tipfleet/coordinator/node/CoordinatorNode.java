@@ -21,7 +21,7 @@ import tipfleet.coordinator.raft.DiskLogFile;
 import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.ReplacedException;
-import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.control.TipPolls;
@@ -71,7 +71,7 @@ public final class CoordinatorNode implements AutoCloseable {
         network.fleet().actAsCoordinator();
         MoveRegister moves = new MoveRegister(data.resolve(MOVES_FILE), settings.seats());
         ExecutorService planning = resources.add(Executors.newSingleThreadExecutor(LowPriority.threads("plan", 5)));
-        Scheduler logThread = logThread();
+        TaskThread logThread = logThread();
         EventLoop peerLoop = stoppedAtClose(Transport.eventLoops("peers", 1)).next();
         Traffic traffic = new Traffic();
         EventLoopGroup fleetLoops = stoppedAtClose(SpillingLoops.create("fleet", traffic.openLinks::sum));
@@ -84,7 +84,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 log,
                 new ArchiveRecords(archive, Thread::startVirtualThread),
                 logThread,
-                new LoopScheduler(peerLoop),
+                new ExecutorThread(peerLoop),
                 peers::send,
                 new Random(),
                 InstantSource.system());
@@ -164,7 +164,7 @@ public final class CoordinatorNode implements AutoCloseable {
         return id + " of " + String.join(",", seats.endpoints().keySet());
     }
 
-    private void remindWhileRecovering(Scheduler thread, PeerLinks peers, Endpoint own) {
+    private void remindWhileRecovering(TaskThread thread, PeerLinks peers, Endpoint own) {
         Optional<String> advice = member.obstacle()
                 .map(obstacle -> peers.seatIsElsewhere()
                         .map(seat -> moveAdvice(seat, own))
@@ -187,7 +187,7 @@ public final class CoordinatorNode implements AutoCloseable {
         return loops;
     }
 
-    private Scheduler logThread() {
+    private TaskThread logThread() {
         ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().daemon().name("log").factory());
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -196,6 +196,6 @@ public final class CoordinatorNode implements AutoCloseable {
             executor.shutdown();
             executor.awaitTermination(2, TimeUnit.SECONDS);
         });
-        return new LoopScheduler(executor);
+        return new ExecutorThread(executor);
     }
 }

@@ -69,11 +69,11 @@ final class Rehearsal implements Effects {
         for (int term = 1; term <= TERMS; term++) {
             coordinator.elected(Terms.of(1, term));
             pass(BLOCK_INTERVAL);
-            fromFeed(new FromFeed.Subscribe(Pretence.peer("feed"), 1));
+            fromFeed(new FromFeed.Subscribe(FakeData.peer("feed"), 1));
             LivePeers peers = coordinator.livePeers();
             coordinator.assignSources(Topology.plan(peers.feeds(), peers.replicas(), peers.serving()));
             for (int block = 0; block < BLOCKS_PER_TERM; block++) {
-                head = Pretence.childOf(head);
+                head = FakeData.childOf(head);
                 fromFeed(new FromFeed.Register(head));
                 pass(BLOCK_INTERVAL);
             }
@@ -143,7 +143,7 @@ final class Rehearsal implements Effects {
                 () -> coordinator.fromReplica(this, sent(CoordinatorLinks.REPLICA_SERVICE.up(), message), now));
 
         StandIn(String id) {
-            session = new ReplicaSession(id, Pretence.addresses(id), 1, StampedChain.EMPTY, this);
+            session = new ReplicaSession(id, FakeData.addresses(id), 1, StampedChain.EMPTY, this);
             chainChanged(StampedChain.EMPTY);
         }
 
@@ -155,7 +155,7 @@ final class Rehearsal implements Effects {
 
         @Override
         public void chainChanged(StampedChain copy) {
-            events.add(() -> session.holdingsChanged(Pretence.holdingAll(copy.chain()), now));
+            events.add(() -> session.holdingsChanged(FakeData.holdingAll(copy.chain()), now));
         }
 
         @Override

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.LivePeers;
@@ -22,14 +22,14 @@ final class SourcePlanner {
     private static final int REST_FACTOR = 4;
 
     private final Coordinator coordinator;
-    private final Scheduler thread;
+    private final TaskThread thread;
     private final Executor planning;
     private final LongSupplier links;
     private final SpreadTrees trees = new SpreadTrees();
     private boolean stale;
     private boolean busy;
 
-    SourcePlanner(Coordinator coordinator, Scheduler thread, Executor planning, LongSupplier links) {
+    SourcePlanner(Coordinator coordinator, TaskThread thread, Executor planning, LongSupplier links) {
         this.links = links;
         this.coordinator = coordinator;
         this.thread = thread;

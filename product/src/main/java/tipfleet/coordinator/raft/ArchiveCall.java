@@ -10,7 +10,7 @@ final class ArchiveCall {
     private ArchiveCall() {}
 
     static <T> void then(
-            CompletableFuture<T> call, Scheduler thread, Consumer<T> onSuccess, Consumer<String> onFailure) {
+            CompletableFuture<T> call, TaskThread thread, Consumer<T> onSuccess, Consumer<String> onFailure) {
         var _ = call.whenComplete((result, failure) -> thread.execute(() -> {
             if (failure == null) {
                 onSuccess.accept(result);

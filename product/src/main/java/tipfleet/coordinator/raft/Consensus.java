@@ -43,7 +43,7 @@ final class Consensus implements Transport, StateMachine {
     private final MicroRaftModels models;
     private final RaftTime time;
     private final RaftNode node;
-    private final Scheduler thread;
+    private final TaskThread thread;
     private final Consumer<IOException> onDiskFailure;
     private final Probes probes;
     private final VoteCounter votes;

@@ -208,7 +208,7 @@ final class Founding {
             return;
         }
         RecoveryArchive archive = member.host().archive();
-        Scheduler thread = member.host().logThread();
+        TaskThread thread = member.host().logThread();
         if (!claimStored) {
             archiveBusy = true;
             ArchiveCall.then(archive.writeClaim(generation), thread, _ -> claimWritten(), this::archiveFailed);

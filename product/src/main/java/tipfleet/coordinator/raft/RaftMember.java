@@ -46,8 +46,8 @@ public final class RaftMember {
     public record Host(
             LogFile file,
             RecoveryArchive archive,
-            Scheduler logThread,
-            Scheduler pulseThread,
+            TaskThread logThread,
+            TaskThread pulseThread,
             BiConsumer<String, Envelope> network,
             Random random,
             InstantSource calendar) {}

@@ -35,7 +35,7 @@ final class RaftTime implements RaftNodeExecutor {
     private static final long FIRST_ELECTION_NANOS = MILLISECONDS.toNanos(100);
     private static final int MOST_ELECTION_DOUBLINGS = 4;
 
-    private final Scheduler thread;
+    private final TaskThread thread;
     private final RandomGenerator random;
     private final LongSupplier syncNanos;
     private final LongSupplier roundTripNanos;
@@ -47,7 +47,7 @@ final class RaftTime implements RaftNodeExecutor {
     private int electionsWithoutLeader;
     private boolean stopped;
 
-    RaftTime(Scheduler thread, RandomGenerator random, LongSupplier syncNanos, LongSupplier roundTripNanos) {
+    RaftTime(TaskThread thread, RandomGenerator random, LongSupplier syncNanos, LongSupplier roundTripNanos) {
         this.roundTripNanos = roundTripNanos;
         this.syncNanos = syncNanos;
         this.thread = thread;

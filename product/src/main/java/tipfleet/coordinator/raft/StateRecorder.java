@@ -19,7 +19,7 @@ final class StateRecorder {
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
     private final RecoveryArchive archive;
-    private final Scheduler thread;
+    private final TaskThread thread;
     private final Supplier<Checkpoint> committed;
     private final LongConsumer onWritten;
     private long wanted;
@@ -28,7 +28,7 @@ final class StateRecorder {
     private boolean stopped;
     private @Nullable String trouble;
 
-    StateRecorder(RecoveryArchive archive, Scheduler thread, Supplier<Checkpoint> committed, LongConsumer onWritten) {
+    StateRecorder(RecoveryArchive archive, TaskThread thread, Supplier<Checkpoint> committed, LongConsumer onWritten) {
         this.archive = archive;
         this.thread = thread;
         this.committed = committed;

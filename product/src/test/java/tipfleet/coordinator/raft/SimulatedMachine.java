@@ -165,7 +165,7 @@ final class SimulatedMachine {
             });
         }
 
-        private final class SimulatedThread implements Scheduler {
+        private final class SimulatedThread implements TaskThread {
             private final Queue<Runnable> due = new ArrayDeque<>();
             long busyUntil;
 

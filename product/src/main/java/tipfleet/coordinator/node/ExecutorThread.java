@@ -5,13 +5,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.coordinator.raft.Scheduler;
+import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.MonotonicClock;
 
 /** A single-threaded executor whose failed task ends the process, and which drops tasks once it has been stopped. */
-record LoopScheduler(ScheduledExecutorService executor) implements Scheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
+record ExecutorThread(ScheduledExecutorService executor) implements TaskThread {
+    private static final Logger LOG = LoggerFactory.getLogger(ExecutorThread.class);
 
     @Override
     public long nanos() {

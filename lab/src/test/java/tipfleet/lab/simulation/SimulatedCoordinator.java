@@ -11,7 +11,7 @@ import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.poll.PollReply;
 
 /** One start of a coordinator node. */
-abstract class CoordinatorHost extends Host implements Effects {
+abstract class SimulatedCoordinator extends Host implements Effects {
     final Coordinator coordinator;
     final Front front;
     final List<SlowTip> slowTips = new ArrayList<>();
@@ -19,7 +19,7 @@ abstract class CoordinatorHost extends Host implements Effects {
     private boolean timing;
     private long busyNanos;
 
-    CoordinatorHost(String name, World world) {
+    SimulatedCoordinator(String name, World world) {
         super(name, world.scheduler);
         front = new Front(this, world);
         network = world.network;
@@ -38,8 +38,8 @@ abstract class CoordinatorHost extends Host implements Effects {
     void connect(ReplicaHost replica) {
         replica.front.connect(this);
         class Connection {
-            final Outbox<ToReplica> down = network.link(CoordinatorHost.this, replica, this::toReplica);
-            final Outbox<ToCoordinator> up = network.link(replica, CoordinatorHost.this, this::toCoordinator);
+            final Outbox<ToReplica> down = network.link(SimulatedCoordinator.this, replica, this::toReplica);
+            final Outbox<ToCoordinator> up = network.link(replica, SimulatedCoordinator.this, this::toCoordinator);
 
             void toReplica(ToReplica message) {
                 replica.session.receive(up, message, replica.clock());

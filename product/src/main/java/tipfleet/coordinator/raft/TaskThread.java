@@ -1,7 +1,7 @@
 package tipfleet.coordinator.raft;
 
 /** One thread and its clock. Tasks that are due at once run in the order given. */
-public interface Scheduler {
+public interface TaskThread {
     long nanos();
 
     void schedule(Runnable task, long delayNanos);

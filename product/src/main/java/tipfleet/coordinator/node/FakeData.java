@@ -13,8 +13,8 @@ import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.roster.ReplicaAddresses;
 
 /** Made-up blocks and peers, for exercising a coordinator without a ledger. */
-final class Pretence {
-    private Pretence() {}
+final class FakeData {
+    private FakeData() {}
 
     /** Its addresses are never dialled. */
     static Peer peer(String id) {
