@@ -110,6 +110,10 @@ whole file anew. That needs more room than an append, so a nearly full disk does
 - **The whole fleet, simulated.** `scripts/simulate recoveries 2000` runs the real log under real replica sessions, pollers and leader:
   8,000 runs in four trials, two of them 0.4.0's rollback workloads on default settings, broke no promise. Eight bugs planted in the
   recovery code are caught.
-- **A lesson from those bugs.** Two of them, a seeded or rejoined node that answers polls too soon, passed 100 seeds at first. The
+- **Real processes.** [The coordinator's page](../docs/coordinator.md#what-recovery-costs) has the costs. Of a restart's 3.4 s, two are the
+  wait for replicas, and most of the rest is links being made and the first election.
+- **Wrong guess:** that an upgraded fleet could be restored from the archive as soon as its blocks were there. 0.4.0's log keeps only the
+  last 64 settled entries, so the order of older blocks is on the replicas' disks alone until their first segment is sealed.
+- **A lesson from the planted bugs.** Two of them, a seeded or rejoined node that answers polls too soon, passed 100 seeds at first. The
   wrong answer lasts milliseconds, when replicas are refusing anyway. So the simulator now checks the rule underneath, after every
   task of every node: it never names a tip older than a served one that it named before. That catches them in 4 and 38 seeds of 100.

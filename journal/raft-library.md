@@ -81,6 +81,10 @@ Wrong guess: that answered pings would be enough to measure by. Behind a full li
 one seed of twenty took over 2.5 s. Pings that are still open now count as a lower bound. Time-outs grow by the round trip to a
 quorum; MicroRaft's silence is a fixed setting, so we slow its clock instead. `SlowLinksTest` keeps a leader at up to 400 ms each way.
 
+With real processes (`SlowLinksIT`, one run), another node led 2.3 and 2.7 s after the delay began to rise. With 200 ms added each way
+at once, the first new tip took 5.7 s and later ones 1.5 s each. A sudden jump still costs an election, since for its first 250 ms it
+cannot be told from a cut.
+
 ## The log file
 
 One file: each sync appends one checksummed frame, and each snapshot (every 256 entries) rewrites the file. Segments

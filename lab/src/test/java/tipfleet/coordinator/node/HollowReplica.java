@@ -34,7 +34,6 @@ import tipfleet.runtime.os.Release;
 final class HollowReplica implements SessionEffects, AutoCloseable {
     volatile long slowestImportNanos = 150 * Timing.MILLISECOND;
 
-
     final String id;
     volatile Standing standing = Standing.AT_START;
     volatile Sources sources = Sources.NONE;

@@ -75,6 +75,7 @@ public final class RecoveryBenchmark {
             fleet.coordinators().subList(restarted, killed).forEach(LocalNode::start);
             fleet.awaitAllVoting();
         }
-        System.out.printf("%s: reads resume after %s ms%n", name, millis.stream().sorted().toList());
+        System.out.printf(
+                "%s: reads resume after %s ms%n", name, millis.stream().sorted().toList());
     }
 }

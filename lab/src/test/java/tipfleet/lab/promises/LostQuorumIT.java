@@ -141,7 +141,11 @@ class LostQuorumIT {
 
     @Test
     void aNodeOnAnotherFleetsFolderStaysOutAndSaysWhy(@TempDir Path other) throws Exception {
-        List<String> command = fleet.node(C).path("command").valueStream().map(JsonNode::asString).toList();
+        List<String> command = fleet.node(C)
+                .path("command")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
         List<String> create = new ArrayList<>(command.subList(command.indexOf("coordinator"), command.size()));
         create.set(create.indexOf("--data") + 1, other.resolve("data").toString());
         create.set(create.indexOf("--archive") + 1, other.resolve("archive").toString());

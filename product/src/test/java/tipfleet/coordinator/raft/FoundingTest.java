@@ -65,9 +65,12 @@ class FoundingTest {
 
     @Test
     void aMemberWithAWorkingLeaderIgnoresAClaim() {
-        cluster.machines.forEach(machine -> send(machine, null, new Claim(new Generation(9, 1), false, LogPosition.START)));
+        cluster.machines.forEach(
+                machine -> send(machine, null, new Claim(new Generation(9, 1), false, LogPosition.START)));
 
-        assertThat(cluster.machines).allMatch(machine -> machine.votes() && machine.member().status().claim() == 1);
+        assertThat(cluster.machines)
+                .allMatch(
+                        machine -> machine.votes() && machine.member().status().claim() == 1);
     }
 
     @Test

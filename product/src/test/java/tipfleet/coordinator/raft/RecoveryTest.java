@@ -258,7 +258,8 @@ class RecoveryTest {
         cluster.run(2000);
         CheckingListener leader = cluster.leader().client();
         cluster.machines.forEach(SimulatedMachine::crash);
-        ReplicaChain chain = new ReplicaChain(leader.leadingTerm(), leader.applied(), CheckingListener.bytes(leader.state));
+        ReplicaChain chain =
+                new ReplicaChain(leader.leadingTerm(), leader.applied(), CheckingListener.bytes(leader.state));
 
         cluster.archive.away = false;
         restartAll(cluster, early);
