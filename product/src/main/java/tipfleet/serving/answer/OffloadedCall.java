@@ -102,6 +102,9 @@ final class OffloadedCall extends ReadMeter {
     }
 
     private void run(Turn running) {
+        if (!isCostly(running.workers())) {
+            source.importsFirst.pay();
+        }
         turn = running;
         readBytes.set(0);
         boolean mayWait = running.workers().equals(source.waiters) || isCostly(running.workers());

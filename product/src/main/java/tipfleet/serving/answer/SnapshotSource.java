@@ -1,5 +1,7 @@
 package tipfleet.serving.answer;
 
+import tipfleet.serving.admission.ImportsFirst;
+
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -45,6 +47,8 @@ public final class SnapshotSource {
 
     private final Duration queueDelay;
     private final Map<EventLoop, SnapshotBackend> backends = new ConcurrentHashMap<>();
+
+    public final ImportsFirst importsFirst = new ImportsFirst(Runtime.getRuntime().availableProcessors(), backends.keySet());
 
     /** @param queueDelay how long requests may keep queueing for the processor before the excess is refused */
     public SnapshotSource(TipGate gate, RpcHandler rpc, DiskWatch disk, QueryMetrics metrics, Duration queueDelay) {

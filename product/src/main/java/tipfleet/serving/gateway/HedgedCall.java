@@ -46,6 +46,9 @@ final class HedgedCall implements ProofQueue.Waiter {
     /** Time for a sweep and its ping, whose answer shows that a replica is working and has not stalled. */
     private static final long PING_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * Forwarder.SWEEP_MILLIS);
 
+    /** Longer than a read from the archive. A query that a live replica keeps for longer may be stuck on its disk. */
+    static final long LONG_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Call call;
     private final Recipient recipient;
     private final Forwarder forwarder;
@@ -154,13 +157,9 @@ final class HedgedCall implements ProofQueue.Waiter {
         ask(link, nowNanos);
     }
 
-    /** A JSON-RPC call can be slow because it is a great deal of work, which other replicas must not all repeat. */
     private void hedge(long nowNanos) {
-        long stalledNanos = forwarder.hedging.delayNanos() + PING_NANOS;
         for (Attempt attempt : attempts) {
-            if (!attempt.over
-                    && (attempt.begun || call.isRpc())
-                    && attempt.link.silenceNanos(nowNanos) < stalledNanos) {
+            if (attempt.isBeingWorkedOn(nowNanos)) {
                 return;
             }
         }
@@ -276,6 +275,22 @@ final class HedgedCall implements ProofQueue.Waiter {
 
         boolean isOver() {
             return over;
+        }
+
+        /**
+         * Whether it is slow because of what it asks, and not because its replica has stalled. Another replica would
+         * only repeat the work, and when old history is slow everywhere, such hedges are what overloads the fleet.
+         */
+        private boolean isBeingWorkedOn(long nowNanos) {
+            long silenceNanos = link.silenceNanos(nowNanos);
+            long delayNanos = forwarder.hedging.delayNanos();
+            if (over) {
+                return false;
+            }
+            if (begun || call.isRpc()) {
+                return silenceNanos < delayNanos + PING_NANOS;
+            }
+            return link.hasPassed(id) && silenceNanos < delayNanos && nowNanos - sentNanos < LONG_WORK_NANOS;
         }
 
         void turnedLate(long nowNanos) {

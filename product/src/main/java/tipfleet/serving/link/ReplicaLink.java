@@ -86,6 +86,7 @@ public final class ReplicaLink implements AutoCloseable {
     private volatile ReplicaStatus status = ReplicaStatus.UNKNOWN;
     private volatile int outstanding;
     private volatile long heardNanos;
+    private volatile int newestEndedId;
 
     /** Since when the replica has owed a reply and sent nothing at all. */
     private volatile long waitingNanos = NOT_WAITING;
@@ -125,6 +126,11 @@ public final class ReplicaLink implements AutoCloseable {
         return outstanding;
     }
 
+    /** Whether the replica has got as far as this call, since it has finished a later one. */
+    public boolean hasPassed(int id) {
+        return newestEndedId - id > 0;
+    }
+
     public long silenceNanos(long nowNanos) {
         long since = waitingNanos;
         return since == NOT_WAITING ? 0 : nowNanos - since;
@@ -142,7 +148,7 @@ public final class ReplicaLink implements AutoCloseable {
             LinkFrames.writeHash(out.writeLong(tip.epoch()), tip.hash());
             LinkFrames.end(out, start);
         }
-        lastId = lastId == Integer.MAX_VALUE ? 1 : lastId + 1;
+        lastId += lastId + 1 == NOT_SENT ? 2 : 1;
         int start = LinkFrames.begin(out, LinkFrames.CALL);
         out.writeInt(lastId).writeBoolean(call.isRpc());
         LinkFrames.writeText(out, call.target());
@@ -254,6 +260,9 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** The replica has finished with the call. */
     private synchronized @Nullable Caller ended(int id) {
+        if (id - newestEndedId > 0) {
+            newestEndedId = id;
+        }
         Caller caller = take(id);
         if (caller == null) {
             cancelled.remove(id);

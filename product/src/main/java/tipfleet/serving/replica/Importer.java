@@ -60,6 +60,11 @@ final class Importer implements AutoCloseable {
             return holdings == null && applied < chain.settledCount();
         }
 
+        boolean lacksHead() {
+            Registered head = chain.head();
+            return head != null && (holdings == null || holdings.newest() < head.order());
+        }
+
         /** What keeps this replica from holding more, for the operator; null when all is well. */
         @Nullable
         String status() {

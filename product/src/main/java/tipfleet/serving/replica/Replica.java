@@ -148,6 +148,7 @@ public final class Replica implements AutoCloseable {
         // A fleet with no tip has nobody to take this replica's requests meanwhile, so it is joined at once.
         Chain chain = progress.chain();
         joined |= !warmUp.isWorthWaitingFor() || (chain.version() > 0 && chain.tip() == null);
+        source.importsFirst.setLacking(progress.lacksHead());
         String status = report.update(progress);
         if (source.isHung()) {
             session.report(null, "a read from its disk has hung", describe());

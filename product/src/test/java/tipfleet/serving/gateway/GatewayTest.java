@@ -189,6 +189,22 @@ class GatewayTest {
     }
 
     @Test
+    void queryThatItsReplicaHasPassedIsLeftToItForAWhile() throws IOException {
+        onlyFirst();
+        first.mood = Mood.WORKING;
+        long sentNanos = System.nanoTime();
+        try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
+            eventually().until(first::isKeepingACall);
+            first.mood = Mood.ANSWERING;
+            front.send(get("/v1/blocks/2"));
+            front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
+
+            assertThat(client.read().body()).isEqualTo("second 1 /v1/blocks/1");
+            assertThat(System.nanoTime() - sentNanos).isGreaterThan(HedgedCall.LONG_WORK_NANOS);
+        }
+    }
+
+    @Test
     void losingHedgeDoesNotAnswerTheConnectionsNextRequest() throws IOException {
         first.mood = Mood.WORKING;
         second.mood = Mood.WORKING;

@@ -1,0 +1,59 @@
+package tipfleet.serving.admission;
+
+import org.junit.jupiter.api.AfterEach;
+import java.time.Duration;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.api.Test;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
+import tipfleet.runtime.net.Transport;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+class ImportsFirstTest {
+    private final EventLoopGroup loops = Transport.eventLoops("saturated", 1);
+    private final EventLoop loop = loops.next();
+    private final ImportsFirst importsFirst = new ImportsFirst(1, List.of(loop));
+
+    @AfterEach
+    void stop() {
+        Transport.stop(loops);
+    }
+
+    @Test
+    void saturatedLoopKeepsToItsShareWhileTheReplicaIsLateAndOnlyThen() throws Exception {
+        Thread thread = loop.submit(Thread::currentThread).get();
+        loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
+
+        importsFirst.setLacking(true);
+        await().pollInterval(Duration.ofMillis(1)).until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+
+        assertThat(shareOf(thread)).isLessThan(ImportsFirst.QUERIES_SHARE + 0.1);
+        importsFirst.setLacking(false);
+        loop.submit(() -> {}).get();
+        long sleeps = sleepsOf(thread);
+        shareOf(thread);
+        assertThat(sleepsOf(thread)).isEqualTo(sleeps);
+    }
+
+    private static long sleepsOf(Thread thread) {
+        return ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId()).getWaitedCount();
+    }
+
+    private static double shareOf(Thread thread) throws InterruptedException {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startNanos = System.nanoTime();
+        long usedNanos = threads.getThreadCpuTime(thread.threadId());
+        Thread.sleep(500);
+        return (double) (threads.getThreadCpuTime(thread.threadId()) - usedNanos) / (System.nanoTime() - startNanos);
+    }
+
+    private static void work() {
+        for (long end = System.nanoTime() + 1_000_000; System.nanoTime() < end; ) {
+            Thread.onSpinWait();
+        }
+    }
+}
