@@ -37,7 +37,7 @@ A prototype passed these multiples of nginx's proxy rate on one core, as medians
 | --- | --- | --- |
 | A socket for each request (0.4.0) | 0.85 | |
 | HTTP/2 on Netty | 1.9 | It has streams, cancellation and flow control ready made, but a channel object for each stream |
-| **Plain frames** | 3.0, and 2.7 with polls | Chosen. Nine frame types |
+| **Plain frames** | 3.0, and 2.7 with polls | Chosen. Ten frame types |
 
 A link begins as an HTTP upgrade on the query port. A port of its own would have changed every node's three ports, and the relay's port
 is served by a low-priority loop. The upgrade also gives a stray an ordinary request to refuse, so the log can say what it answered.

@@ -1,13 +1,13 @@
 package tipfleet.serving.admission;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collection;
 import io.netty.channel.EventLoop;
-import java.util.concurrent.locks.LockSupport;
 import java.lang.management.ManagementFactory;
-import org.jspecify.annotations.Nullable;
 import java.lang.management.ThreadMXBean;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps queries from making a replica so late with a block that it is benched. Any thread may use it.
@@ -62,7 +62,9 @@ public final class ImportsFirst {
     public boolean pay() {
         long spell = lackingSinceNanos;
         long nowNanos = System.nanoTime();
-        if (spell == NOT_LACKING || nowNanos - spell < LATE_NANOS || Thread.currentThread().isVirtual()) {
+        if (spell == NOT_LACKING
+                || nowNanos - spell < LATE_NANOS
+                || Thread.currentThread().isVirtual()) {
             return false;
         }
         Paid before = PAID.get();
@@ -70,8 +72,8 @@ public final class ImportsFirst {
         PAID.set(new Paid(spell, usedNanos));
         if (before != null && before.spell() == spell) {
             long costNanos = (long) ((usedNanos - before.processorNanos()) / QUERIES_SHARE / cores);
-            long untilNanos = paidUntilNanos.updateAndGet(
-                    paid -> Math.max(paid, nowNanos - Math.max(STEP_NANOS, usedNanos - before.processorNanos())) + costNanos);
+            long untilNanos = paidUntilNanos.updateAndGet(paid ->
+                    Math.max(paid, nowNanos - Math.max(STEP_NANOS, usedNanos - before.processorNanos())) + costNanos);
             LockSupport.parkNanos(untilNanos - nowNanos);
             return untilNanos > nowNanos;
         }

@@ -28,7 +28,7 @@ final class OffloadedCall extends ReadMeter {
     /** A call that waited this long for a thread is refused: it pins a snapshot, and viem gives up at 1.1 s. */
     private static final long MAX_QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long CHEAP_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1700);
+    private static final long CHEAP_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final long COSTLY_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A cheap call that runs so far past its deadline is not waiting for the processor or the network. */
@@ -52,6 +52,7 @@ final class OffloadedCall extends ReadMeter {
     private final Recipient recipient;
     private final Owner owner;
 
+    private final long startNanos = System.nanoTime();
     private volatile @Nullable Turn turn;
     private volatile boolean decided;
     private final AtomicLong readBytes = new AtomicLong();
@@ -69,7 +70,10 @@ final class OffloadedCall extends ReadMeter {
 
     void runOn(Workers workers) {
         long nowNanos = System.nanoTime();
-        long deadlineNanos = nowNanos + (isCostly(workers) ? COSTLY_DEADLINE_NANOS : CHEAP_DEADLINE_NANOS);
+        long deadlineNanos = isCostly(workers) ? nowNanos + COSTLY_DEADLINE_NANOS : startNanos + CHEAP_DEADLINE_NANOS;
+        if (isCostly(workers)) {
+            Loops.offer(loop, recipient::turnedCostly);
+        }
         turn = new Turn(workers, nowNanos, deadlineNanos, false);
         if (!workers.offer(call.body().length(), () -> run(new Turn(workers, nowNanos, deadlineNanos, true)))) {
             refuse(Refusals.OVERLOADED);
@@ -79,7 +83,10 @@ final class OffloadedCall extends ReadMeter {
     /** Call it on the loop, every tenth of a second or so. */
     void checkDeadlines(long nowNanos) {
         Turn now = Objects.requireNonNull(turn);
-        long lateNanos = nowNanos - (now.running() ? now.deadlineNanos() : now.queuedNanos() + MAX_QUEUED_NANOS);
+        long lateNanos = nowNanos
+                - (now.running()
+                        ? now.deadlineNanos()
+                        : Math.min(now.deadlineNanos(), now.queuedNanos() + MAX_QUEUED_NANOS));
         if (lateNanos > 0 && !decided) {
             decided = true;
             recipient.refused(now.running() ? Refusals.TOO_SLOW : Refusals.OVERLOADED);

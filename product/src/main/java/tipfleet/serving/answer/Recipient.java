@@ -21,4 +21,7 @@ public interface Recipient {
     void answered(@Nullable TipName tip, Answer answer);
 
     void refused(Refused refused);
+
+    /** The call has turned out to be a great deal of work, and may take up to ten seconds more. */
+    default void turnedCostly() {}
 }

@@ -1,7 +1,5 @@
 package tipfleet.serving.answer;
 
-import tipfleet.serving.admission.ImportsFirst;
-
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -10,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.runtime.os.LowPriority;
 import tipfleet.serving.admission.DiskWatch;
+import tipfleet.serving.admission.ImportsFirst;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -48,7 +47,8 @@ public final class SnapshotSource {
     private final Duration queueDelay;
     private final Map<EventLoop, SnapshotBackend> backends = new ConcurrentHashMap<>();
 
-    public final ImportsFirst importsFirst = new ImportsFirst(Runtime.getRuntime().availableProcessors(), backends.keySet());
+    public final ImportsFirst importsFirst =
+            new ImportsFirst(Runtime.getRuntime().availableProcessors(), backends.keySet());
 
     /** @param queueDelay how long requests may keep queueing for the processor before the excess is refused */
     public SnapshotSource(TipGate gate, RpcHandler rpc, DiskWatch disk, QueryMetrics metrics, Duration queueDelay) {

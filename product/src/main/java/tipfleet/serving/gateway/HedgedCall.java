@@ -40,8 +40,11 @@ final class HedgedCall implements ProofQueue.Waiter {
     /** How long a call waits for a replica that is worth asking. viem gives up at 1.1 s. */
     static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** For a replica that is alive. It refuses by itself within 11 s, and a large answer then has to travel. */
-    private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    /** A refusal is prompt (P3), even after an attempt that began late. */
+    static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1800);
+
+    /** A replica refuses a costly call by itself within 12 s, and a large answer then has to travel. */
+    private static final long COSTLY_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     /** Time for a sweep and its ping, whose answer shows that a replica is working and has not stalled. */
     private static final long PING_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * Forwarder.SWEEP_MILLIS);
@@ -114,7 +117,8 @@ final class HedgedCall implements ProofQueue.Waiter {
         }
         if (!recipient.isWaiting()) {
             end();
-        } else if (nowNanos - arrivedNanos > DEADLINE_NANOS) {
+        } else if (nowNanos - arrivedNanos > DEADLINE_NANOS
+                && (!isCostly() || nowNanos - arrivedNanos > COSTLY_DEADLINE_NANOS)) {
             refuse(Refusals.NO_REPLICA);
         } else if (!hasHope(nowNanos)) {
             retry(nowNanos, mayRepeat);
@@ -201,6 +205,10 @@ final class HedgedCall implements ProofQueue.Waiter {
         return false;
     }
 
+    private boolean isCostly() {
+        return attempts.stream().anyMatch(attempt -> attempt.costly && !attempt.over);
+    }
+
     private boolean isRunning() {
         return attempts.stream().anyMatch(attempt -> !attempt.over);
     }
@@ -257,7 +265,7 @@ final class HedgedCall implements ProofQueue.Waiter {
         final long sentNanos;
         private final ReplicaLink link;
         private int id;
-        private boolean begun;
+        private boolean costly;
         private boolean over;
 
         Attempt(ReplicaLink link, long sentNanos) {
@@ -287,7 +295,7 @@ final class HedgedCall implements ProofQueue.Waiter {
             if (over) {
                 return false;
             }
-            if (begun || call.isRpc()) {
+            if (costly || call.isRpc()) {
                 return silenceNanos < delayNanos + PING_NANOS;
             }
             return link.hasPassed(id) && silenceNanos < delayNanos && nowNanos - sentNanos < LONG_WORK_NANOS;
@@ -301,9 +309,9 @@ final class HedgedCall implements ProofQueue.Waiter {
         }
 
         @Override
-        public void began() {
+        public void turnedCostly() {
             onLoop(() -> {
-                begun = true;
+                costly = true;
                 attempts.stream().filter(other -> !other.equals(this)).forEach(Attempt::cancel);
             });
         }

@@ -61,7 +61,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private boolean statusDue;
     private @Nullable ReplicaStatus said;
     private boolean draining;
-    private int ticks = 1;
+    private int ticks;
 
     private GatewayLink(Channel channel, LinkUpgrade replica, Backend backend) {
         this.channel = channel;
@@ -260,6 +260,13 @@ final class GatewayLink extends LinkFrames.Reader {
         @Override
         public boolean isWaiting() {
             return waiting;
+        }
+
+        @Override
+        public void turnedCostly() {
+            int start = LinkFrames.begin(out(), LinkFrames.COSTLY);
+            out().writeInt(id);
+            endFrame(start);
         }
 
         @Override

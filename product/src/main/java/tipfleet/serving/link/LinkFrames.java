@@ -26,6 +26,7 @@ import tipfleet.protocol.ledger.Hash;
  *          STATUS   ready[1] ledgerLost[1] ticks[1]     also whenever it changes; see PacketRate
  *          ANSWER   id[4] status[2] namesTip[1] length[4] the body, unless it is longer than a piece
  *          PIECE    id[4] more of the body
+ *          COSTLY   id[4]                               the call may take long, and would anywhere
  *          REFUSED  id[4] code message
  * </pre>
  */
@@ -42,6 +43,7 @@ final class LinkFrames {
     static final byte ANSWER = 7;
     static final byte PIECE = 8;
     static final byte REFUSED = 9;
+    static final byte COSTLY = 10;
 
     /** Far more than the largest request body, or a piece. */
     private static final int MAX_FRAME_BYTES = 16 << 20;

@@ -5,30 +5,58 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.answer.Loops;
 
 /**
- * Writes the links of one of a gateway's event loops, at most once a tick. After a quiet tick it writes at once, so only
- * calls that can share packets wait. Any thread may use it.
+ * Writes the links of one of a gateway's event loops. Any thread may use it.
  *
- * <p>The wait is nearly free. Every answer has to wait for a poll, and polls are a tick apart too.
+ * <p>A call is written as soon as the loop has read its sockets, unless packets have become the greater cost: this loop
+ * is busy, or the call's replica has asked for pauses. Then it waits for the next tick, and shares a packet with the
+ * calls that come meanwhile.
  */
 public final class LinkPacer {
     public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** Five calls a tick. With fewer, ticks would add half of one to every wait, and save little. */
+    private static final int BUSY_CALLS = 500;
+
+    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final EventLoop loop;
     private final Runnable tick = Lifecycle.orCrash(this::tick);
     private List<ReplicaLink> due = new ArrayList<>();
     private long tickedNanos = System.nanoTime() - TICK_NANOS;
+    private volatile boolean busy;
+
+    // The loop owns these.
+    private long periodNanos = System.nanoTime();
+    private int periodCalls;
 
     public LinkPacer(EventLoop loop) {
         this.loop = loop;
     }
 
-    /** Has the link flushed in the next tick. */
-    synchronized void add(ReplicaLink link) {
-        due.add(link);
-        if (due.size() == 1 && !loop.isShuttingDown()) {
-            loop.schedule(tick, Math.max(0, tickedNanos + TICK_NANOS - System.nanoTime()), TimeUnit.NANOSECONDS);
+    /** Has the link flushed, at once unless it is {@code paced} or this loop is busy. */
+    void add(ReplicaLink link, boolean paced) {
+        if (!paced && !busy) {
+            Loops.offer(loop, () -> flush(link, System.nanoTime()));
+            return;
+        }
+        synchronized (this) {
+            due.add(link);
+            if (due.size() == 1 && !loop.isShuttingDown()) {
+                loop.schedule(tick, Math.max(0, tickedNanos + TICK_NANOS - System.nanoTime()), TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    /** A link has written this many calls. */
+    void wrote(int calls, long nowNanos) {
+        periodCalls += calls;
+        if (nowNanos - periodNanos >= PERIOD_NANOS) {
+            busy = periodCalls * PERIOD_NANOS / (nowNanos - periodNanos) >= BUSY_CALLS;
+            periodNanos = nowNanos;
+            periodCalls = 0;
         }
     }
 
@@ -40,10 +68,12 @@ public final class LinkPacer {
             links = due;
             due = new ArrayList<>();
         }
-        for (ReplicaLink link : links) {
-            if (!link.tryFlush(nowNanos)) {
-                add(link);
-            }
+        links.forEach(link -> flush(link, nowNanos));
+    }
+
+    private void flush(ReplicaLink link, long nowNanos) {
+        if (!link.tryFlush(nowNanos)) {
+            add(link, true);
         }
     }
 }

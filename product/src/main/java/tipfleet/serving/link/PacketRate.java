@@ -4,21 +4,21 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How many of its gateways' ticks a replica asks each to leave between two writes. On a small machine the packets cost
- * more than the queries, and at about 2,000 a second they begin to stall it. Any thread may use it.
+ * more than the queries, and 1,500 a second take a tenth of its core. Any thread may use it.
  */
 final class PacketRate {
     static final int MAX_TICKS = 3;
-    static final int HIGH_PER_SECOND = 2000;
+    static final int HIGH_PER_SECOND = 1500;
 
     /** Below half of the high mark, since going from two ticks to one may double the rate. */
-    static final int LOW_PER_SECOND = 900;
+    static final int LOW_PER_SECOND = 700;
 
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final int cores;
     private long sinceNanos;
     private int packets;
-    private int ticks = 1;
+    private int ticks;
 
     PacketRate(int cores, long nowNanos) {
         this.cores = cores;
@@ -31,7 +31,7 @@ final class PacketRate {
         if (nowNanos - sinceNanos >= PERIOD_NANOS) {
             double perSecond = packets * 1e9 / (nowNanos - sinceNanos) / cores;
             int step = perSecond > HIGH_PER_SECOND ? 1 : perSecond < LOW_PER_SECOND ? -1 : 0;
-            ticks = Math.clamp(ticks + step, 1, MAX_TICKS);
+            ticks = Math.clamp(ticks + step, 0, MAX_TICKS);
             sinceNanos = nowNanos;
             packets = 0;
         }

@@ -51,8 +51,8 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** Hears of one call, on the link's event loop. After it was cancelled, it may hear once more. */
     public interface Caller {
-        /** A large answer has begun to arrive. */
-        void began();
+        /** The replica has found the call to be costly, or its large answer has begun to arrive. */
+        void turnedCostly();
 
         /** The answer has a body of its own. */
         void answered(boolean namesTip, Answer answer);
@@ -72,6 +72,7 @@ public final class ReplicaLink implements AutoCloseable {
     private @Nullable ByteBuf batch;
     private @Nullable TipId namedTip;
     private int lastId;
+    private int flushedId;
     private boolean flushDue;
     private boolean pinging;
     private boolean owesReply;
@@ -217,7 +218,9 @@ public final class ReplicaLink implements AutoCloseable {
     private void flushSoon() {
         if (!flushDue) {
             flushDue = true;
-            pacer.add(this);
+            pacer.add(
+                    this,
+                    status.ticks() > 0 && System.nanoTime() - flushedNanos < status.ticks() * LinkPacer.TICK_NANOS);
         }
     }
 
@@ -243,6 +246,8 @@ public final class ReplicaLink implements AutoCloseable {
             }
             cancelled.clear();
             flushedNanos = nowNanos;
+            pacer.wrote(lastId - flushedId, nowNanos);
+            flushedId = lastId;
             if (owesReply && waitingNanos == NOT_WAITING) {
                 waitingNanos = nowNanos;
             }
@@ -317,6 +322,12 @@ public final class ReplicaLink implements AutoCloseable {
                 case LinkFrames.NAME -> replicaId = LinkFrames.readText(fields);
                 case LinkFrames.STATUS -> told(ReplicaStatus.read(fields));
                 case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
+                case LinkFrames.COSTLY -> {
+                    Caller caller = find(fields.readInt());
+                    if (caller != null) {
+                        caller.turnedCostly();
+                    }
+                }
                 case LinkFrames.PIECE -> piece(fields.readInt(), fields);
                 case LinkFrames.REFUSED -> {
                     Caller caller = ended(fields.readInt());
@@ -357,7 +368,7 @@ public final class ReplicaLink implements AutoCloseable {
                 caller.answered(namesTip, new Answer(status, ByteBuffer.wrap(ByteBufUtil.getBytes(fields))));
             } else if (largeAnswers.tryTake(length)) {
                 arriving.put(id, new Arriving(namesTip, status, ByteBuffer.allocate(length)));
-                caller.began();
+                caller.turnedCostly();
             } else {
                 cancel(id);
                 caller.refused(Refusals.GATEWAY_FULL);

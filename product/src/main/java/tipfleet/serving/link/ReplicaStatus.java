@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
  * @param ticks how many to leave between two writes: see {@link PacketRate}
  */
 record ReplicaStatus(boolean ready, boolean ledgerLost, int ticks) {
-    static final ReplicaStatus UNKNOWN = new ReplicaStatus(false, false, 1);
+    static final ReplicaStatus UNKNOWN = new ReplicaStatus(false, false, 0);
 
     static ReplicaStatus read(ByteBuf fields) {
         return new ReplicaStatus(fields.readBoolean(), fields.readBoolean(), fields.readByte());

@@ -1,17 +1,18 @@
 package tipfleet.serving.admission;
 
-import org.junit.jupiter.api.AfterEach;
-import java.time.Duration;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import java.util.List;
-import java.lang.management.ManagementFactory;
-import org.junit.jupiter.api.Test;
-import java.lang.management.ThreadMXBean;
-import java.util.concurrent.TimeUnit;
-import tipfleet.runtime.net.Transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tipfleet.runtime.net.Transport;
 
 class ImportsFirstTest {
     private final EventLoopGroup loops = Transport.eventLoops("saturated", 1);
@@ -40,7 +41,9 @@ class ImportsFirstTest {
     }
 
     private static long sleepsOf(Thread thread) {
-        return ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId()).getWaitedCount();
+        return ManagementFactory.getThreadMXBean()
+                .getThreadInfo(thread.threadId())
+                .getWaitedCount();
     }
 
     private static double shareOf(Thread thread) throws InterruptedException {

@@ -224,21 +224,31 @@ class GatewayTest {
     }
 
     @Test
-    void longCallAtAReplicaThatIsAliveIsWaitedForAndHoldsUpNoOther() throws IOException {
+    void costlyCallAtAReplicaThatIsAliveIsWaitedForAndHoldsUpNoOther() throws IOException {
         onlyFirst();
         first.mood = Mood.WORKING;
         try (Wire client = new Wire(front.port()).send(CALL)) {
             eventually().until(first::isKeepingACall);
+            first.callKeptCostly();
             first.mood = Mood.ANSWERING;
             long sentNanos = System.nanoTime();
-            while (System.nanoTime() - sentNanos < HedgedCall.PATIENCE_NANOS * 3 / 2) {
-                assertThat(front.send(get("/v1/tip")).body()).isEqualTo("first 1 /v1/tip");
+            for (int i = 0; System.nanoTime() - sentNanos < HedgedCall.DEADLINE_NANOS * 5 / 4; i++) {
+                assertThat(front.send(get("/v1/blocks/" + i)).body()).isEqualTo("first 1 /v1/blocks/" + i);
             }
             first.answerKept();
 
             assertThat(client.read().body()).isEqualTo("first 1 /rpc" + BODY);
             assertThat(first.links()).isEqualTo(1);
         }
+    }
+
+    @Test
+    void ordinaryQueryThatLiveReplicasKeepIsRefusedAndCancelled() throws IOException {
+        first.mood = Mood.WORKING;
+        second.mood = Mood.WORKING;
+
+        assertThat(front.send(get("/v1/tip")).at("/error/code")).isEqualTo("no_replica");
+        eventually().until(() -> !first.isKeepingACall() && !second.isKeepingACall());
     }
 
     @Test

@@ -118,6 +118,10 @@ final class ScriptedReplica implements AutoCloseable {
         return kept.stream().anyMatch(call -> call.recipient().isWaiting());
     }
 
+    void callKeptCostly() {
+        loop.execute(() -> kept.forEach(call -> call.recipient().turnedCostly()));
+    }
+
     void answerKept() {
         List<Kept> due = List.copyOf(kept);
         kept.removeAll(due);

@@ -11,22 +11,23 @@ class PacketRateTest {
     void busyReplicaAsksForLongerPausesUntilItsPacketsAreFewEnoughAndLaterForShortOnes() {
         PacketRate rate = new PacketRate(1, nowNanos);
 
-        assertThat(ticksAfter(rate, 1)).isEqualTo(1);
-        assertThat(ticksAfter(rate, 3)).isEqualTo(2);
-        assertThat(ticksAfter(rate, 18)).isEqualTo(PacketRate.MAX_TICKS);
-        assertThat(ticksAfter(rate, 0.5)).isEqualTo(1);
+        assertThat(ticksAfter(rate, 1, 500)).isZero();
+        assertThat(ticksAfter(rate, 1, 20_000)).isEqualTo(1);
+        assertThat(ticksAfter(rate, 2, 20_000)).isEqualTo(2);
+        assertThat(ticksAfter(rate, 18, 20_000)).isEqualTo(PacketRate.MAX_TICKS);
+        assertThat(ticksAfter(rate, 18, 500)).isZero();
     }
 
     @Test
     void largeMachineTakesMorePackets() {
-        assertThat(ticksAfter(new PacketRate(16, nowNanos), 18)).isEqualTo(1);
+        assertThat(ticksAfter(new PacketRate(16, nowNanos), 18, 20_000)).isZero();
     }
 
-    /** Gateways that each write as often as they may, for ten seconds. */
-    private int ticksAfter(PacketRate rate, double gateways) {
+    /** Gateways that each write as often as they may and have a call, for ten seconds. */
+    private int ticksAfter(PacketRate rate, int gateways, int callsPerSecond) {
         int ticks = rate.received(nowNanos);
         for (long end = nowNanos + 10_000_000_000L; nowNanos < end; ticks = rate.received(nowNanos)) {
-            nowNanos += (long) (ticks * LinkPacer.TICK_NANOS / gateways);
+            nowNanos += Math.max(1_000_000_000 / callsPerSecond, ticks * LinkPacer.TICK_NANOS / gateways);
         }
         return ticks;
     }
