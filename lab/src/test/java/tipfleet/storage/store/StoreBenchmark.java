@@ -60,6 +60,9 @@ final class StoreBenchmark implements Callable<Integer> {
 
     private final PretendArchive archive = new PretendArchive();
 
+    /** Waiting for the turn of replicas that do not exist takes no time. */
+    private long skippedNanos;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new StoreBenchmark()).execute(args));
     }
@@ -106,7 +109,8 @@ final class StoreBenchmark implements Callable<Integer> {
 
     private BlockStore open() throws IOException {
         StoreSettings usual = StoreSettings.DEFAULT;
-        HistoryTiming impatient = new HistoryTiming(System::nanoTime, Duration.ofNanos(1), Duration.ofDays(1), false);
+        HistoryTiming impatient = new HistoryTiming(
+                () -> System.nanoTime() + skippedNanos, usual.timing().patience(), Duration.ofDays(1000), false);
         StoreSettings settings = new StoreSettings(
                 Units.bytes(diskBudget), 0, usual.openFiles(), usual.mappedHeights(), usual.policy(), impatient);
         BlockStore store = Stores.open(directory, settings, Archives.over(archive), () -> {});
@@ -165,11 +169,12 @@ final class StoreBenchmark implements Callable<Integer> {
         System.out.println("encode: " + percentiles(encodeMicros) + "; add: " + percentiles(addMicros));
     }
 
-    private static long cpuToFinish(Upkeep.Task task) {
+    private long cpuToFinish(Upkeep.Task task) {
         long start = ProcessUse.threadCpuNanos();
         try {
-            while (task.step() != TaskStep.IDLE) {
-                Thread.onSpinWait();
+            for (TaskStep step = task.step(); step != TaskStep.IDLE; step = task.step()) {
+                skippedNanos +=
+                        step == TaskStep.WAITING ? Duration.ofMinutes(10).toNanos() : 0;
             }
         } catch (IOException e) {
             // It wanted another owner's part, which the archive only pretends to have.

@@ -36,6 +36,9 @@ public final class DiskBudget {
     private volatile LongSupplier cachedBytes = () -> 0;
     private volatile long blockBytes;
 
+    /** The largest block that was refused since the window last changed. */
+    private volatile long refusedBytes;
+
     /** Room for one file that is being written. */
     public final class Reservation implements AutoCloseable {
         private long bytes;
@@ -88,8 +91,10 @@ public final class DiskBudget {
     }
 
     /** Tells it the usual size of a block now. */
-    public void expectBlocksOf(long bytes) {
+    public synchronized void expectBlocksOf(long bytes) {
         blockBytes = bytes;
+        // One that is still wanted is refused again within a second.
+        refusedBytes = 0;
     }
 
     public long blockBytes() {
@@ -97,9 +102,16 @@ public final class DiskBudget {
     }
 
     /** Blocks never take the scratch room, so that a full replica can always cut its way out. */
-    public Reservation reserveBlock(long bytes) throws DiskFullException {
+    public synchronized Reservation reserveBlock(long bytes) throws DiskFullException {
         Reservation room = new Reservation();
-        room.grow(bytes, scratchBytes());
+        blockBytes = blockBytes == 0 ? bytes : blockBytes;
+        try {
+            room.grow(bytes, scratchBytes());
+        } catch (DiskFullException e) {
+            refusedBytes = Math.max(refusedBytes, bytes);
+            throw e;
+        }
+
         return room;
     }
 
@@ -123,7 +135,8 @@ public final class DiskBudget {
     public long cacheLimitBytes() {
         long limit = Math.min(limitBytes, usedBytes() + freeBytes() - minFreeBytes);
         long usualWindow = Math.min(WINDOW_BLOCKS * blockBytes, limit / 5 * 3);
-        long window = Math.max(usualWindow, pinnedBytes.getAsLong() + SPARE_BLOCKS * blockBytes);
+        long coming = reservedBytes.get() + Math.max(onDisk(refusedBytes), SPARE_BLOCKS * blockBytes);
+        long window = Math.max(usualWindow, pinnedBytes.getAsLong() + coming);
         return Math.max(0, limit - OVERHEAD_BYTES - scratchBytes() - window);
     }
 

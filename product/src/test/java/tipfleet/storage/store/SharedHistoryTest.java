@@ -16,10 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
@@ -181,6 +183,20 @@ class SharedHistoryTest {
             assertThat(fleet.stores.get("replica-0").counters().collectedObjects.sum())
                     .isPositive();
             assertThat(fleet.refusals("replica-1")).isZero();
+        }
+    }
+
+    @Test
+    void aFullCacheMakesWayForABlockThatIsFarLargerThanUsual() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 8, 1, TIGHT)) {
+            fleet.grow(60);
+            BlockStore store = fleet.stores.get("replica-0");
+            BlockInfo large = new BlockInfo(
+                    fleet.chain.getLast().header(), 1_130_000 - store.usage().unsealedBytes(), Stores.ORIGIN);
+
+            assertThatThrownBy(() -> store.stagingPath(large)).isInstanceOf(DiskFullException.class);
+            store.evict();
+            assertThat(store.stagingPath(large)).isNotNull();
         }
     }
 
