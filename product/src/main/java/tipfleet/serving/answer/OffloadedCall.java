@@ -1,7 +1,6 @@
 package tipfleet.serving.answer;
 
 import io.netty.channel.EventLoop;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -14,9 +13,6 @@ import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Bodies;
-import tipfleet.serving.api.Queries;
-import tipfleet.serving.api.RpcHandler;
-import tipfleet.serving.api.Status;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.history.SlowReads;
 
@@ -132,18 +128,8 @@ final class OffloadedCall extends ReadMeter {
         }
     }
 
-    private record Outcome(@Nullable TipName tip, Answer answer) {}
-
     private Outcome read() {
-        TipName tip = TipName.of(admitted.tip());
-        if (call.isRpc()) {
-            RpcHandler.Reply reply = source.rpc.answer(call.body().array(), call.position(), admitted);
-            return new Outcome(
-                    reply.namesBlock() ? tip : null,
-                    new Answer(Status.of(reply.status()), ByteBuffer.wrap(reply.body())));
-        }
-        Bodies bodies = new Bodies();
-        return new Outcome(tip, SnapshotAnswers.read(call, admitted, source.gate, new Queries(bodies), bodies));
+        return Outcome.of(call, admitted, source, new Bodies());
     }
 
     private boolean isCostly(Workers workers) {

@@ -6,17 +6,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.admission.Refusals;
-import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.AnswerCache;
 import tipfleet.serving.api.Bodies;
-import tipfleet.serving.api.EventStream;
-import tipfleet.serving.api.Queries;
 import tipfleet.serving.api.Route;
 import tipfleet.storage.history.NotCoveredException;
 
@@ -31,10 +29,12 @@ final class SnapshotAnswers {
     /** A query that asks owners is tried again on the loop when they answer. One that asks more often gets a thread. */
     private static final int MOST_ARRIVALS = 1;
 
+    /** About fifteen JSON-RPC calls. A trip to another thread and back costs as much as five. */
+    private static final int SHORT_BODY_BYTES = 2 << 10;
+
     private final SnapshotSource source;
     private final EventLoop loop;
     private final Bodies bodies = new Bodies();
-    private final Queries queries = new Queries(bodies);
     private final AnswerCache<Tip> cache = new AnswerCache<>();
     private final LoopMeter meter = new LoopMeter();
     private final Set<OffloadedCall> offloaded = new LinkedHashSet<>();
@@ -49,10 +49,9 @@ final class SnapshotAnswers {
     void answer(Call call, Admitted admitted, Recipient recipient) {
         Answer answer = isWorthCaching(call.route()) ? cache.get(admitted.tip(), (Route.Query) call.route()) : null;
         if (answer != null) {
-            deliver(recipient, admitted, answer);
-        } else if (call.isRpc()) {
-            offload(source.callers, call, admitted, recipient);
-        } else if (source.disk.isCold() && !(call.route() instanceof Route.TipHeader)) {
+            deliver(recipient, TipName.of(admitted.tip()), answer);
+        } else if (call.body().length() > SHORT_BODY_BYTES
+                || (source.disk.isCold() && !(call.route() instanceof Route.TipHeader))) {
             offload(source.readers, call, admitted, recipient);
         } else {
             tryOnLoop(call, admitted, recipient, MOST_ARRIVALS);
@@ -64,18 +63,11 @@ final class SnapshotAnswers {
         cache.release();
     }
 
-    /** Any call but JSON-RPC. The body belongs to {@code bodies}. */
-    static Answer read(Call call, Admitted admitted, TipGate gate, Queries queries, Bodies bodies) {
-        return call.route() instanceof Route.Query query
-                ? queries.answer(query, admitted)
-                : EventStream.turn((Route.Stream) call.route(), call.position(), admitted, gate.ledgerLost(), bodies);
-    }
-
     private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, int arrivalsLeft) {
-        Answer answer;
+        Outcome outcome;
         try {
             meter.readBytes = 0;
-            answer = source.disk.watch(() -> meter.measure(() -> read(call, admitted, source.gate, queries, bodies)));
+            outcome = source.disk.watch(() -> meter.measure(() -> Outcome.of(call, admitted, source, bodies)));
         } catch (NotCoveredException e) {
             CompletableFuture<?> arrival = e.arrival();
             if (arrival != null && arrivalsLeft > 0 && admitted.snapshot().tryRetain()) {
@@ -91,8 +83,8 @@ final class SnapshotAnswers {
             recipient.refused(source.failed(e));
             return;
         }
-        remember(call, admitted, answer);
-        deliver(recipient, admitted, answer);
+        remember(call, admitted, outcome.answer());
+        deliver(recipient, outcome.tip(), outcome.answer());
     }
 
     /** Takes over a pin. */
@@ -114,9 +106,9 @@ final class SnapshotAnswers {
         });
     }
 
-    private static void deliver(Recipient recipient, Admitted admitted, Answer borrowed) {
+    private static void deliver(Recipient recipient, @Nullable TipName tip, Answer borrowed) {
         boolean large = borrowed.body().remaining() > Recipient.PIECE_BYTES;
-        recipient.answered(TipName.of(admitted.tip()), large ? borrowed.copy() : borrowed);
+        recipient.answered(tip, large ? borrowed.copy() : borrowed);
     }
 
     private void remember(Call call, Admitted admitted, Answer answer) {

@@ -1,7 +1,6 @@
 package tipfleet.serving.answer;
 
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,10 +29,7 @@ public final class SnapshotSource {
     final DiskWatch disk;
     public final QueryMetrics metrics;
 
-    /** For JSON-RPC calls, until they turn out to be costly. */
-    final Workers callers = Workers.threads(4, new DefaultThreadFactory("rpc", true));
-
-    /** For queries while the data is cold. */
+    /** For batches of JSON-RPC calls, and for every query while the data is cold. */
     final Workers readers = Workers.threads(4, LowPriority.threads("reader", READER_NICE));
 
     /** For whatever needs an owner or the archive. */

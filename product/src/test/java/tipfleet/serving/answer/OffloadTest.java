@@ -112,9 +112,12 @@ class OffloadTest {
 
     @Test
     void hungReadIsRefusedByItsDeadlineAndMakesTheReplicaUnreadyWhileItLasts() throws IOException {
+        replica.fromDisk = true;
+        eventually().until(() -> replica.get("/v1/blocks/8").status() == 200 && replica.disk.isCold());
         replica.snapshot.duringRead = disk::acquireUninterruptibly;
 
         assertThat(replica.connect().send(BALANCE_CALL).read().status()).isEqualTo(429);
+        assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("timeout");
         eventually().until(() -> replica.get("/health/ready").status() == 503);
         freeReads();
         eventually().until(() -> replica.get("/health/ready").status() == 200);

@@ -105,7 +105,8 @@ class LimitsTest {
 
             replica.gate.moveTo(Sample.block(0, 2, Sample.hash(0), 1, 0));
             replica.get("/v1/tip");
-            assertThat(old.pins).hasValue(0);
+            // A worker may still be rendering one of the pages, but none waits for the client.
+            eventually().until(old.pins::get, pins -> pins == 0);
 
             for (int i = 1; i < 59; i++) {
                 assertThat(slow.read().status()).isEqualTo(200);

@@ -1,0 +1,34 @@
+package tipfleet.serving.answer;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.EventStream;
+import tipfleet.serving.api.Queries;
+import tipfleet.serving.api.Route;
+import tipfleet.serving.api.RpcHandler;
+import tipfleet.serving.api.Status;
+
+/**
+ * What a call comes to at one snapshot.
+ *
+ * @param tip null if the answer names no block
+ */
+record Outcome(@Nullable TipName tip, Answer answer) {
+    /** It has no effects, so it may be given up at any read, and run again. The body may belong to {@code bodies}. */
+    static Outcome of(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
+        TipName tip = TipName.of(at.tip());
+        return switch (call.route()) {
+            case Route.Query query -> new Outcome(tip, new Queries(bodies).answer(query, at));
+            case Route.Stream stream ->
+                new Outcome(tip, EventStream.turn(stream, call.position(), at, source.gate.ledgerLost(), bodies));
+            case Route.Rpc _ -> {
+                RpcHandler.Reply reply = source.rpc.answer(call.body().array(), call.position(), at);
+                Answer answer = new Answer(Status.of(reply.status()), ByteBuffer.wrap(reply.body()));
+                yield new Outcome(reply.namesBlock() ? tip : null, answer);
+            }
+        };
+    }
+}
