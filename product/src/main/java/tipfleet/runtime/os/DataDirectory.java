@@ -102,11 +102,6 @@ public final class DataDirectory implements AutoCloseable {
         return path.resolve(name);
     }
 
-    /** Differs for a copy of the folder. */
-    public String identity() throws IOException {
-        return FileIdentity.of(path.resolve(label.fileName()));
-    }
-
     /** The bytes left on the folder's file system. */
     public long freeBytes() {
         return path.toFile().getUsableSpace();

@@ -25,7 +25,9 @@ class TwinsTest {
     @Test
     void withoutStartNumbersCommitsAreReplaced() {
         Mutant mutant = new Mutant(List.of(new Mutant.Edit(
-                "coordinator.raft.StartNumberTable", ": heard.highest().entrySet())", ": Map.<String, Long>of().entrySet())")));
+                "coordinator.raft.StartNumberTable",
+                ": heard.highest().entrySet())",
+                ": Map.<String, Long>of().entrySet())")));
 
         assertThat(LongStream.range(0, 200)
                         .mapToObj(mutant.<LongFunction<Optional<String>>>instantiate(Run.class))

@@ -42,11 +42,11 @@ class ChainFileTest {
     }
 
     @Test
-    void theFileOfTheFirstReleaseOpensWhole() throws IOException {
+    void theFileOfRelease040OpensWhole() throws IOException {
         Chain stored =
-                open(Path.of("product/src/test/resources/release-0.1.0/chain")).stored();
+                open(Path.of("product/src/test/resources/release-0.4.0/chain")).stored();
 
-        assertThat(stored.tip()).asString().startsWith("Tip[epoch=376, block=361:0xe6f14bb4, finalHeight=345");
+        assertThat(stored.tip()).asString().startsWith("Tip[epoch=181, block=269:0xda42b38b, finalHeight=253");
         assertThat(stored.tipBranch()).hasSize(16);
         assertThat(stored.recentSettled()).hasSize(64);
     }
