@@ -2,11 +2,16 @@ package tipfleet.lab.synthetic;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.publish.RefusedException;
@@ -151,18 +156,31 @@ public final class Publisher implements AutoCloseable {
 
     private void publishAll(SyntheticLedger ledger) throws InterruptedException {
         long dueNanos = System.nanoTime();
-        for (; blocksLeft > 0; blocksLeft--) {
-            SyntheticBlock block = blocksLeft == 1 ? ledger.next().asHead() : ledger.next();
-            Block spelledOut = block.toBlock();
+        while (blocksLeft > 0) {
+            // A ledger has a fork's blocks all at once, so making them must not count as the fleet's lag.
+            List<SyntheticBlock> branch = nextBranch(ledger);
+            Queue<Block> spelledOut =
+                    branch.stream().map(SyntheticBlock::toBlock).collect(Collectors.toCollection(ArrayDeque::new));
             // Time lost to an outage is not made up, or the fleet would get a flood just as it recovers.
             long earliestNanos = System.nanoTime() - settings.interval().toNanos();
-            dueNanos = Math.max(dueNanos + block.delay().toNanos(), earliestNanos);
-            tendUntil(dueNanos);
-            kept.add(post(block, spelledOut));
+            dueNanos = Math.max(dueNanos + branch.getFirst().delay().toNanos(), earliestNanos);
+            for (SyntheticBlock block : branch) {
+                tendUntil(dueNanos);
+                kept.add(post(block, spelledOut.remove()));
+            }
         }
         while (!kept.headIsTip()) {
             tendUntil(System.nanoTime() + POLL.toNanos());
         }
+    }
+
+    /** The blocks up to the next head. The last that is to be published is one in any case. */
+    private List<SyntheticBlock> nextBranch(SyntheticLedger ledger) {
+        List<SyntheticBlock> branch = new ArrayList<>();
+        do {
+            branch.add(--blocksLeft == 0 ? ledger.next().asHead() : ledger.next());
+        } while (branch.getLast().staged());
+        return branch;
     }
 
     /** Watches the feed until the given time, and for as long as publishing is paused. */

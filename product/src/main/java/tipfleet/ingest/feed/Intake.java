@@ -2,6 +2,7 @@ package tipfleet.ingest.feed;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,9 @@ final class Intake {
 
     /** Half of the successors that a replica imports by default. */
     private static final int MAX_BACKLOG_TO_PUSH = 8;
+
+    /** Less than the silence after which a publisher asks another feed too. */
+    private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(400);
 
     /** @param settled what became of it, if it has settled; the log then has nothing to decide */
     private record Prepared(EncodedBlock encoded, Receipt.@Nullable Status settled) {
@@ -120,7 +124,7 @@ final class Intake {
         blocks.forEach(block -> spool.retain(block.info()));
         try {
             storeAndOffer(blocks.stream().map(Prepared::encoded).toList());
-            List<Verdict> verdicts = registrar.register(posts);
+            List<Verdict> verdicts = register(posts);
             for (int i = 0; i < posts.size(); i++) {
                 if (!accepts(verdicts.get(i))) {
                     refused.add(posts.get(i).block());
@@ -129,6 +133,22 @@ final class Intake {
             return verdicts;
         } finally {
             blocks.forEach(block -> spool.release(block.info(), !refused.contains(block.info())));
+        }
+    }
+
+    /** A publisher that is catching up is held until the tip makes room. That is sooner than it would post again. */
+    private List<Verdict> register(List<FromFeed.Register> posts) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + WAIT_FOR_ROOM.toNanos();
+        List<Verdict> verdicts = new ArrayList<>();
+        while (true) {
+            long epoch = registrar.lastKnown().epoch();
+            verdicts.addAll(registrar.register(posts.subList(verdicts.size(), posts.size())));
+            int refused = verdicts.indexOf(Verdict.TOO_FAR_AHEAD);
+            Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            if (refused < 0 || registrar.await(left, chain -> chain.epoch() > epoch ? chain : null) == null) {
+                return verdicts;
+            }
+            verdicts.subList(refused, verdicts.size()).clear();
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tipfleet.protocol.chain.Peer;
@@ -26,12 +27,19 @@ import tipfleet.protocol.chain.Sources;
  * </pre>
  *
  * <p>It remembers the last plan, and keeps what it can of it, since a new connection can take a second in a large fleet.
- * Only serving replicas get slots, and a newcomer gets the last. So the slow, which are benched, sink to the bottom.
- * One thread at a time may use it.
+ * Only serving replicas get slots, and a newcomer gets the last. One that is benched again and again gets none: as a leaf
+ * it has half the traffic, and delays nobody below it. One thread at a time may use it.
  */
 public final class SpreadTrees {
     private static final int FAN_OUT = Sources.STRIPES;
 
+    /** With a tenth as leaves in every tree, fewer than half of the others have a fifth child. */
+    private static final int MAX_SPARED_PERCENT = 10;
+
+    /** How often each live replica has stopped serving. */
+    private final Map<String, Integer> benchings = new TreeMap<>();
+
+    private Set<String> servingBefore = Set.of();
     private final List<String> slots = new ArrayList<>();
     private final List<Map<String, String>> parentsByStripe = Stream.<Map<String, String>>generate(HashMap::new)
             .limit(Sources.STRIPES)
@@ -41,7 +49,11 @@ public final class SpreadTrees {
     public Map<String, Sources> plan(Collection<Peer> feeds, Collection<Peer> replicas, Set<String> serving) {
         Map<String, Peer> live = new TreeMap<>();
         replicas.forEach(replica -> live.put(replica.id(), replica));
-        List<String> fit = live.keySet().stream().filter(serving::contains).toList();
+        countBenchings(live.keySet(), serving);
+        Set<String> spared = slowest(live.size() * MAX_SPARED_PERCENT / 100);
+        List<String> fit = live.keySet().stream()
+                .filter(replica -> serving.contains(replica) && !spared.contains(replica))
+                .toList();
         fillSlots(fit.isEmpty() ? List.copyOf(live.keySet()) : fit);
         IntStream.range(0, slots.isEmpty() ? 0 : Sources.STRIPES).forEach(stripe -> grow(stripe, live.keySet()));
 
@@ -62,12 +74,42 @@ public final class SpreadTrees {
         return plan;
     }
 
-    /** The last slot's holder fills each gap, which moves one replica and not all that follow. */
+    /** The counts are halved whenever they reach the fleet's size, so old ones fade. */
+    private void countBenchings(Set<String> live, Set<String> serving) {
+        servingBefore.stream()
+                .filter(replica -> !serving.contains(replica))
+                .forEach(replica -> benchings.merge(replica, 1, Integer::sum));
+        servingBefore = Set.copyOf(serving);
+        benchings.keySet().retainAll(live);
+        if (benchings.values().stream().mapToInt(Integer::intValue).sum() > live.size()) {
+            benchings.replaceAll((_, count) -> count / 2);
+            benchings.values().removeIf(count -> count == 0);
+        }
+    }
+
+    private Set<String> slowest(int limit) {
+        return benchings.entrySet().stream()
+                .filter(replica -> replica.getValue() > 1)
+                .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+                .limit(limit)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * A replica from the bottom fills each gap, which moves one or two and not all that follow. It is not simply the last,
+     * since that is often one that has just come back from the bench, and the gap may be at a root.
+     */
     private void fillSlots(List<String> forwarders) {
         Set<String> wanted = new HashSet<>(forwarders);
         for (int slot = slots.size() - 1; slot >= 0; slot--) {
             if (!wanted.remove(slots.get(slot))) {
-                Collections.swap(slots, slot, slots.size() - 1);
+                int filler = slots.size() - 1;
+                while (filler > slot && benchings.containsKey(slots.get(filler))) {
+                    filler--;
+                }
+                Collections.swap(slots, slot, filler);
+                Collections.swap(slots, filler, slots.size() - 1);
                 slots.removeLast();
             }
         }

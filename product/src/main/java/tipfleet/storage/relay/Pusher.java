@@ -20,8 +20,8 @@ final class Pusher {
     /** However slow the pace, a backlog is sent in this time, or the fleet would fall behind a ledger of large blocks. */
     private static final Duration LONGEST_BACKLOG = Duration.ofMillis(1_500);
 
-    /** Enough to make up for a late timer, and well within a quota's usual period of 100 ms. */
-    private static final long MAX_CREDIT_NANOS = Duration.ofMillis(8).toNanos();
+    /** Makes up for a stall or a collection at the feed itself, and is within a quota's usual period of 100 ms. */
+    private static final long MAX_CREDIT_NANOS = Duration.ofMillis(40).toNanos();
 
     private final Loop loop;
     private final Children children;

@@ -71,6 +71,34 @@ class SpreadTreesTest {
         assertThat(stripesSent(plan)).doesNotContainKey(replicas.getFirst());
     }
 
+    @Test
+    void oneThatIsBenchedTwiceStaysALeafAndOneThatHasJustReturnedIsNotPromoted() {
+        List<Peer> replicas = replicas(40);
+        Peer slow = replicas.get(20);
+        Peer root = replicas.getFirst();
+        plan(replicas);
+        benchAndReturn(replicas, slow);
+
+        Map<String, Sources> withoutRoot = benchAndReturn(replicas, root);
+        assertThat(withoutRoot.get(slow.id()).parents())
+                .noneMatch(parent -> parent.peer().equals(FEED));
+        benchAndReturn(replicas, slow);
+
+        Map<String, Sources> plan = plan(replicas);
+        assertSound(plan, replicas);
+        assertThat(stripesSent(plan)).doesNotContainKey(slow);
+    }
+
+    /** Returns the plan while it is benched. */
+    private Map<String, Sources> benchAndReturn(List<Peer> replicas, Peer benched) {
+        Map<String, Sources> plan = trees.plan(
+                List.of(FEED),
+                replicas,
+                ids(replicas.stream().filter(other -> !other.equals(benched)).toList()));
+        plan(replicas);
+        return plan;
+    }
+
     private static void assertSound(Map<String, Sources> plan, List<Peer> replicas) {
         for (int stripe = 0; stripe < Sources.STRIPES; stripe++) {
             int bit = 1 << stripe;

@@ -137,7 +137,7 @@ class PushTest {
         feed.push(BLOCK);
 
         assertAllGet(replicas);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(230));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(200));
     }
 
     @Test
