@@ -41,9 +41,11 @@ public final class ApiClient implements AutoCloseable {
     ApiClient(Credentials credentials, Supplier<@Nullable FleetId> fleet, @Nullable InetAddress source) {
         this.credentials = credentials;
         this.fleet = fleet;
-        plain = new HttpConnections(source, null);
+        plain = new HttpConnections(Transport.apiLoop(), source, null);
         secure = new HttpConnections(
-                source, (channel, server) -> credentials.channels().connect(channel, server, this::mayAnswer));
+                Transport.apiLoop(),
+                source,
+                (channel, server) -> credentials.channels().connect(channel, server, this::mayAnswer));
     }
 
     /** The URL of a path, with its query, on a node of this cluster. */
@@ -104,7 +106,8 @@ public final class ApiClient implements AutoCloseable {
         if (ours != null) {
             headers.set(ApiServer.FLEET_HEADER, ours.toString());
         }
-        HttpConnections.Answer answer = (tls ? secure : plain).exchange(server, head, body, timeout);
+        HttpConnections.Answer answer =
+                (tls ? secure : plain).exchange(server, head, new HttpConnections.Body.Bytes(body), null, timeout);
         if (answer.status() / 100 == 2) {
             return answer.body();
         }

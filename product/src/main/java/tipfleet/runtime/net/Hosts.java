@@ -52,7 +52,7 @@ public final class Hosts {
         throw new UncheckedIOException("cannot tell which address reaches the coordinators: " + failure, failure);
     }
 
-    static boolean isSecure(URI url) {
+    public static boolean isSecure(URI url) {
         return "https".equalsIgnoreCase(url.getScheme());
     }
 }

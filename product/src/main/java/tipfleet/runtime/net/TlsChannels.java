@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AttributeKey;
@@ -48,15 +49,10 @@ final class TlsChannels {
     void accept(Channel channel, ClientAuth clientAuth) {
         TlsIdentity tls = credentials.tls();
         if (tls != null) {
-            SSLEngine engine = tls.context().createSSLEngine();
-            engine.setUseClientMode(false);
-            if (clientAuth == ClientAuth.REQUIRE) {
-                engine.setNeedClientAuth(true);
-                engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-            } else {
-                engine.setWantClientAuth(true);
-            }
-            install(channel, engine, _ -> true);
+            boolean required = clientAuth == ClientAuth.REQUIRE;
+            SslContext context =
+                    required ? tls.contexts().serverForNodes() : tls.contexts().serverForAll();
+            install(channel, context.newHandler(channel.alloc(), HANDSHAKES), required, _ -> true);
         }
     }
 
@@ -64,9 +60,8 @@ final class TlsChannels {
     void connect(Channel channel, Endpoint server, Predicate<Principal> expected) {
         TlsIdentity tls = credentials.tls();
         if (tls != null) {
-            SSLEngine engine = tls.context().createSSLEngine(server.host(), server.port());
-            engine.setUseClientMode(true);
-            install(channel, engine, expected.and(peer -> peer.isGroup() || peer.names(server.host())));
+            SslHandler handler = tls.contexts().client().newHandler(channel.alloc(), HANDSHAKES);
+            install(channel, handler, true, expected.and(peer -> peer.isGroup() || peer.names(server.host())));
         }
     }
 
@@ -81,17 +76,19 @@ final class TlsChannels {
         });
     }
 
-    private void install(Channel channel, SSLEngine engine, Predicate<Principal> expected) {
-        channel.pipeline().addLast(new SslHandler(engine, HANDSHAKES), new PeerCheck(engine, expected));
+    private void install(Channel channel, SslHandler handler, boolean required, Predicate<Principal> expected) {
+        channel.pipeline().addLast(handler, new PeerCheck(handler.engine(), required, expected));
     }
 
     /** Passes nothing on until the far end is known and acceptable. */
     private final class PeerCheck extends ChannelInboundHandlerAdapter {
         private final SSLEngine engine;
+        private final boolean required;
         private final Predicate<Principal> expected;
 
-        PeerCheck(SSLEngine engine, Predicate<Principal> expected) {
+        PeerCheck(SSLEngine engine, boolean required, Predicate<Principal> expected) {
             this.engine = engine;
+            this.required = required;
             this.expected = expected;
         }
 
@@ -118,7 +115,7 @@ final class TlsChannels {
             try {
                 peer = new Principal((X509Certificate) engine.getSession().getPeerCertificates()[0]);
             } catch (SSLPeerUnverifiedException e) {
-                return engine.getWantClientAuth() ? null : "it showed no certificate";
+                return required ? "it showed no certificate" : null;
             }
             channel.attr(PEER).set(peer);
             // Listed before the check, so that a revocation at this moment meets it in one place or the other.

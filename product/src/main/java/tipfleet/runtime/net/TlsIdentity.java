@@ -1,7 +1,13 @@
 package tipfleet.runtime.net;
 
+import static io.netty.handler.ssl.OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigInteger;
@@ -9,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -17,9 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 
 /**
  * A holder's certificate, and whom it trusts, as its folder had them at one moment.
@@ -27,11 +30,10 @@ import javax.net.ssl.TrustManagerFactory;
  * @param expiry when the certificate or its authority's ends, whichever is sooner
  */
 record TlsIdentity(
-        SSLContext context,
-        Principal self,
-        Instant expiry,
-        List<X509Certificate> authorities,
-        Set<BigInteger> revoked) {
+        Contexts contexts, Principal self, Instant expiry, List<X509Certificate> authorities, Set<BigInteger> revoked) {
+
+    /** BoringSSL's, which cost a cold process a fraction of the JDK's: see journal/roles-and-rotation.md. */
+    record Contexts(SslContext client, SslContext serverForNodes, SslContext serverForAll) {}
 
     static TlsIdentity read(Path folder) throws IOException, GeneralSecurityException {
         KeyStore.PrivateKeyEntry key = CredentialFiles.readKey(folder.resolve(CredentialFiles.HOST_KEY));
@@ -42,7 +44,7 @@ record TlsIdentity(
                     .toList();
         }
         TlsIdentity identity = new TlsIdentity(
-                context(key, authorities),
+                contexts(key, authorities),
                 new Principal((X509Certificate) key.getCertificate()),
                 Collections.min(Arrays.stream(key.getCertificateChain())
                         .map(link -> ((X509Certificate) link).getNotAfter().toInstant())
@@ -69,30 +71,29 @@ record TlsIdentity(
                         .equals(peer.certificate().getIssuerX500Principal()));
     }
 
-    private static SSLContext context(KeyStore.PrivateKeyEntry key, List<X509Certificate> authorities)
+    private static Contexts contexts(KeyStore.PrivateKeyEntry key, List<X509Certificate> authorities)
             throws IOException, GeneralSecurityException {
-        char[] password = CredentialFiles.KEY_PASSWORD.toCharArray();
-        KeyStore own = emptyStore();
-        own.setKeyEntry(CredentialFiles.KEY_ALIAS, key.getPrivateKey(), password, key.getCertificateChain());
-        KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
-        keys.init(own, password);
-
-        KeyStore trusted = emptyStore();
-        for (Certificate authority : authorities) {
-            trusted.setCertificateEntry("authority-" + trusted.size(), authority);
-        }
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(trusted);
-
-        SSLContext context = SSLContext.getInstance("TLSv1.3");
-        context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-        return context;
-    }
-
-    /** JKS, because PKCS12 would stretch the password for each key, and this store never leaves memory. */
-    private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
-        KeyStore store = KeyStore.getInstance("JKS");
-        store.load(null, null);
-        return store;
+        TrustManager trust = new RememberingTrust(authorities);
+        X509Certificate own = (X509Certificate) key.getCertificate();
+        // Compressing a certificate of 500 bytes saves nothing, and takes time in each handshake.
+        var uncompressed = OpenSslCertificateCompressionConfig.newBuilder().build();
+        SslContextBuilder server = SslContextBuilder.forServer(key.getPrivateKey(), own)
+                .option(CERTIFICATE_COMPRESSION_ALGORITHMS, uncompressed)
+                .sslProvider(SslProvider.OPENSSL)
+                .trustManager(trust);
+        return new Contexts(
+                SslContextBuilder.forClient()
+                        .option(CERTIFICATE_COMPRESSION_ALGORITHMS, uncompressed)
+                        .sslProvider(SslProvider.OPENSSL)
+                        .keyManager(key.getPrivateKey(), own)
+                        .trustManager(trust)
+                        // TlsChannels checks the name, or accepts a group's certificate.
+                        .endpointIdentificationAlgorithm(null)
+                        .protocols("TLSv1.3")
+                        .build(),
+                server.clientAuth(ClientAuth.REQUIRE).protocols("TLSv1.3").build(),
+                server.clientAuth(ClientAuth.OPTIONAL)
+                        .protocols("TLSv1.2", "TLSv1.3")
+                        .build());
     }
 }

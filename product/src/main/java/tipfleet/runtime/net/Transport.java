@@ -36,8 +36,8 @@ public final class Transport {
         static final EventLoop LOOP = eventLoops("api", 1).next();
     }
 
-    /** The one loop of all of a process's {@link ApiServer}s and {@link ApiClient}s. It only moves bytes. */
-    static EventLoop apiLoop() {
+    /** The one loop of all of a process's {@link ApiServer}s and HTTP clients. It only moves bytes. */
+    public static EventLoop apiLoop() {
         return Api.LOOP;
     }
 

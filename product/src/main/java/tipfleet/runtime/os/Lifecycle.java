@@ -19,10 +19,8 @@ public final class Lifecycle {
 
     private Lifecycle() {}
 
-    /** Changes how the JVM treats host names, for which it has only process-wide settings. Call this first of all. */
+    /** Changes how long the JVM keeps addresses, for which it has only a process-wide setting. Call this first of all. */
     public static void configureNames() {
-        // A TLS server would refuse every client that names it with an underscore. Ours have no use for that name.
-        System.setProperty("jdk.tls.server.disableExtensions", "server_name");
         // A name that moves would keep its old address for 30 s, and a failed look-up would be kept for 10.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveAwayException extends IOException {
     private static final long serialVersionUID = 1;
 
+    /** The action is what was being done, as in "read records/x". */
+    static ArchiveAwayException of(String action, String store, String reason, Exception cause) {
+        return new ArchiveAwayException("cannot %s in the archive %s: %s".formatted(action, store, reason), cause);
+    }
+
     public ArchiveAwayException(String message) {
         super(message);
     }

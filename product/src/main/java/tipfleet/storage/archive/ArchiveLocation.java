@@ -3,6 +3,7 @@ package tipfleet.storage.archive;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -43,6 +44,9 @@ public record ArchiveLocation(
         if (endpoint != null && !String.valueOf(endpoint).matches("https?://[^/?#@]+/?")) {
             throw new SetupException("--archive-endpoint takes a URL with no path, such as https://s3.example:9000");
         }
+        if (!region.matches("[A-Za-z0-9_-]{1,63}")) {
+            throw new SetupException("--archive-region takes a name such as eu-west-1");
+        }
         return new ArchiveLocation(
                 place,
                 endpoint,
@@ -57,7 +61,10 @@ public record ArchiveLocation(
             return new FolderStore(Path.of(place));
         }
         String prefix = prefix(parts);
-        return new S3Store(parts.group(1), prefix.isEmpty() ? "" : prefix + "/", endpoint, region, credentials());
+        return new S3Store(
+                place,
+                prefix.isEmpty() ? "" : prefix + "/",
+                new S3Requests(bucketUrl(parts.group(1), region), region, credentials(), Clock.systemUTC()));
     }
 
     /** The options that give a node this location. */
@@ -73,6 +80,18 @@ public record ArchiveLocation(
             options.addAll(List.of("--archive-credentials", credentialsFile));
         }
         return options;
+    }
+
+    /** Amazon names a bucket in the host, unless its dots would break the certificate's wildcard. */
+    URI bucketUrl(String bucket, String awsRegion) {
+        if (endpoint != null) {
+            return URI.create(endpoint.toString().replaceFirst("/$", "") + "/" + bucket + "/");
+        }
+        String host = "s3." + awsRegion + ".amazonaws.com" + (awsRegion.startsWith("cn-") ? ".cn" : "");
+        return URI.create(
+                bucket.matches("[a-z0-9-]+")
+                        ? "https://" + bucket + "." + host + "/"
+                        : "https://" + host + "/" + bucket + "/");
     }
 
     private static String prefix(Matcher parts) {

@@ -1,95 +1,90 @@
 package tipfleet.storage.archive;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
+import static software.amazon.awssdk.http.SdkHttpMethod.GET;
+import static software.amazon.awssdk.http.SdkHttpMethod.HEAD;
+import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
+
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.ChecksumMode;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.core.exception.SdkException;
+import tipfleet.runtime.net.HttpConnections;
+import tipfleet.runtime.net.HttpConnections.Answer;
+import tipfleet.runtime.net.HttpConnections.Body;
+import tipfleet.storage.archive.S3Requests.Request;
 
-/** An object store under a prefix of an S3 bucket. The server checks each upload's CRC32C. */
+/** An object store under a prefix of an S3 bucket. Whole objects travel with a CRC32C, which the receiving end checks. */
 final class S3Store implements ObjectStore {
+    private static final String CHECKSUM = "x-amz-checksum-crc32c";
+    private static final Map<String, String> WITH_CHECKSUM = Map.of("x-amz-checksum-mode", "ENABLED");
+    private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    private final String bucket;
-    private final String root;
-    private final TimedCalls calls;
-    private final CompletableFuture<S3Client> client;
+    private interface Call<T> {
+        T run() throws IOException, InterruptedException;
+    }
 
-    /**
-     * Contacts nothing.
-     *
-     * @param root empty, or a prefix that ends in a slash
-     * @param endpoint null for Amazon's own
-     */
-    S3Store(String bucket, String root, @Nullable URI endpoint, String region, AwsCredentialsProvider credentials) {
-        this.bucket = bucket;
+    private final String name;
+    private final String root;
+    private final S3Requests requests;
+
+    /** The root is empty, or a prefix that ends in a slash. */
+    S3Store(String name, String root, S3Requests requests) {
+        this.name = name;
         this.root = root;
-        calls = new TimedCalls(toString());
-        // Loading the SDK takes most of a second, which a node's start should not wait for.
-        client = CompletableFuture.supplyAsync(
-                () -> client(endpoint, region, credentials),
-                Thread.ofPlatform().daemon().name("archive-start")::start);
+        this.requests = requests;
     }
 
     @Override
     public void put(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        PutObjectRequest request = upload(key, Checksum.of(content), timeout).build();
-        calls.call("write " + key, timeout, () -> client.get().putObject(request, RequestBody.fromBytes(content)));
+        Request request = upload(key, new Body.Bytes(content), Checksum.of(content), Map.of());
+        call("write " + key, () -> successful(requests.send(request, timeout)));
     }
 
     @Override
     public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
-        PutObjectRequest request = upload(key, checksum, timeout).build();
-        calls.call("write " + key, timeout, () -> client.get().putObject(request, RequestBody.fromFile(file)));
+        Request request = upload(key, new Body.File(file, checksum.sizeBytes()), checksum, Map.of());
+        call("write " + key, () -> successful(requests.send(request, timeout)));
     }
 
     @Override
     public void putIfAbsent(String key, byte[] content, Duration timeout) throws ArchiveAwayException {
-        PutObjectRequest request =
-                upload(key, Checksum.of(content), timeout).ifNoneMatch("*").build();
-        calls.call("write " + key, timeout, () -> {
-            S3Client s3 = client.get();
-            return unless(PRECONDITION_FAILED, () -> s3.putObject(request, RequestBody.fromBytes(content)));
+        Request request = upload(key, new Body.Bytes(content), Checksum.of(content), Map.of("If-None-Match", "*"));
+        call("write " + key, () -> {
+            Answer answer = requests.send(request, timeout);
+            return answer.status() == PRECONDITION_FAILED ? answer : successful(answer);
         });
     }
 
     @Override
     public Optional<byte[]> get(String key, Duration timeout) throws ArchiveAwayException {
-        GetObjectRequest request =
-                reading(key, timeout).checksumMode(ChecksumMode.ENABLED).build();
-        return calls.call("read " + key, timeout, () -> {
-            S3Client s3 = client.get();
-            return ifPresent(() -> s3.getObjectAsBytes(request).asByteArrayUnsafe());
+        Request request = Request.of(GET, path(key), WITH_CHECKSUM);
+        return call("read " + key, () -> {
+            Answer answer = requests.send(request, timeout);
+            if (isAbsent(answer)) {
+                return Optional.empty();
+            }
+            requireIntact(answer, Checksum.of(answer.body()));
+            return Optional.of(answer.body());
         });
     }
 
@@ -98,165 +93,203 @@ final class S3Store implements ObjectStore {
         if (length == 0) {
             return stat(key, timeout).map(_ -> new byte[0]);
         }
-        String range = offset + "-" + (offset + length - 1);
-        GetObjectRequest request = reading(key, timeout).range("bytes=" + range).build();
-        return calls.call("read " + key, timeout, () -> {
-            S3Client s3 = client.get();
-            return ifPresent(() -> unless(
-                            RANGE_NOT_SATISFIABLE,
-                            () -> s3.getObject(request, (response, body) -> readRange(offset, response, body)))
-                    .orElse(new byte[0]));
+        Request request = Request.of(GET, path(key), Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1)));
+        return call("read " + key, () -> {
+            Answer answer = requests.send(request, timeout);
+            if (answer.status() == RANGE_NOT_SATISFIABLE) {
+                return Optional.of(new byte[0]);
+            }
+            if (isAbsent(answer)) {
+                return Optional.empty();
+            }
+            String range = "bytes " + offset + "-" + (offset + answer.body().length - 1) + "/";
+            if (!answer.headers().get(HttpHeaderNames.CONTENT_RANGE, "").startsWith(range)) {
+                throw new IOException("the server ignores ranges, or its answer was cut short");
+            }
+            return Optional.of(answer.body());
         });
     }
 
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
-        GetObjectRequest request =
-                reading(key, timeout).checksumMode(ChecksumMode.ENABLED).build();
-        return calls.download(key, target, timeout, out -> copy(client.join(), request, out));
+        boolean complete = false;
+        // Closed by this thread, so a transfer that outlives its timeout cannot write to it.
+        try (FileChannel file = FileChannel.open(target, CREATE, WRITE, TRUNCATE_EXISTING)) {
+            FileSink sink = new FileSink(file);
+            Request request = new Request(GET, path(key), Map.of(), WITH_CHECKSUM, Body.NONE, sink);
+            try {
+                complete = call("download " + key, () -> {
+                    Answer answer = requests.send(request, timeout);
+                    if (isAbsent(answer)) {
+                        return false;
+                    }
+                    requireIntact(answer, new Checksum(file.size(), (int) sink.crc.getValue()));
+                    return true;
+                });
+            } catch (ArchiveAwayException e) {
+                throw sink.failure == null ? e : new IOException("cannot write " + target + ": " + sink.failure, e);
+            }
+            return complete;
+        } finally {
+            if (!complete) {
+                Files.deleteIfExists(target);
+            }
+        }
     }
 
     @Override
     public Optional<StoredObject> stat(String key, Duration timeout) throws ArchiveAwayException {
-        String name = name(key);
-        return calls.call("look up " + key, timeout, () -> {
-            S3Client s3 = client.get();
-            Optional<HeadObjectResponse> head = ifPresent(() ->
-                    s3.headObject(request -> request.bucket(bucket).key(name).overrideConfiguration(within(timeout))));
-            return head.map(found -> new StoredObject(key, found.contentLength(), found.lastModified()));
+        Request request = Request.of(HEAD, path(key), Map.of());
+        return call("look up " + key, () -> {
+            Answer answer = requests.send(request, timeout);
+            if (answer.status() == NOT_FOUND) {
+                return Optional.empty();
+            }
+            Date modified =
+                    DateFormatter.parseHttpDate(successful(answer).headers().get(HttpHeaderNames.LAST_MODIFIED, ""));
+            if (modified == null || length(answer) < 0) {
+                throw new IOException("the answer has no length or no date");
+            }
+            return Optional.of(new StoredObject(key, length(answer), modified.toInstant()));
         });
     }
 
     @Override
     public List<StoredObject> list(String prefix, @Nullable String afterKey, int limit, Duration timeout)
             throws ArchiveAwayException {
-        ListObjectsV2Request.Builder request = ListObjectsV2Request.builder()
-                .bucket(bucket)
-                .prefix(root + prefix)
-                .startAfter(afterKey == null ? null : root + afterKey)
-                .overrideConfiguration(within(timeout));
-        return calls.call("list " + prefix, timeout, () -> {
+        Deadline deadline = Deadline.after(timeout);
+        Map<String, String> query = new HashMap<>(Map.of("list-type", "2", "prefix", root + prefix));
+        if (afterKey != null) {
+            query.put("start-after", root + afterKey);
+        }
+        return call("list " + prefix, () -> {
             List<StoredObject> page = new ArrayList<>();
-            ListObjectsV2Response answer;
             // A server may return fewer keys than were asked for, though it has more.
-            do {
-                answer = client.get()
-                        .listObjectsV2(request.maxKeys(limit - page.size()).build());
-                request.continuationToken(answer.nextContinuationToken());
-                answer.contents().stream()
+            for (boolean more = true; more && page.size() < limit; ) {
+                query.put("max-keys", Integer.toString(limit - page.size()));
+                Request request = new Request(GET, "", query, Map.of(), Body.NONE, null);
+                S3Xml listing = S3Xml.parse(
+                        successful(requests.send(request, deadline.left())).body());
+                if (!listing.field("IsTruncated").matches("true|false")) {
+                    throw new IOException("the answer is not a listing");
+                }
+                listing.contents().stream()
+                        .filter(found -> found.key().startsWith(root + prefix))
                         .map(found -> new StoredObject(
-                                found.key().substring(root.length()), found.size(), found.lastModified()))
+                                found.key().substring(root.length()), found.sizeBytes(), found.modified()))
                         .filter(found -> ArchiveKeys.isKey(found.key()))
                         .forEach(page::add);
-            } while (page.size() < limit && answer.isTruncated());
+                more = listing.field("IsTruncated").equals("true");
+                query.put("continuation-token", listing.field("NextContinuationToken"));
+            }
             return page;
         });
     }
 
     @Override
     public void delete(String key, Duration timeout) throws ArchiveAwayException {
-        String name = name(key);
-        calls.call(
-                "delete " + key,
-                timeout,
-                () -> client.get()
-                        .deleteObject(
-                                request -> request.bucket(bucket).key(name).overrideConfiguration(within(timeout))));
+        Request request = Request.of(DELETE, path(key), Map.of());
+        call("delete " + key, () -> isAbsent(requests.send(request, timeout)));
     }
 
     @Override
     public void close() {
-        calls.close();
-        client.thenAccept(S3Client::close);
+        requests.close();
     }
 
     @Override
     public String toString() {
-        return "s3://" + bucket + "/" + root;
+        return name;
     }
 
-    /** The region, the credentials and the defaults are all given, since the SDK would look for each at a metadata address. */
-    private static S3Client client(@Nullable URI endpoint, String region, AwsCredentialsProvider credentials) {
-        S3ClientBuilder builder = S3Client.builder()
-                .region(Region.of(region))
-                .credentialsProvider(credentials)
-                .defaultsMode(DefaultsMode.STANDARD)
-                .overrideConfiguration(settings ->
-                        settings.defaultProfileFile(ProfileFile.aggregator().build()))
-                .httpClient(new StreamingHttpClient())
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false));
-        return endpoint == null
-                ? builder.build()
-                : builder.endpointOverride(endpoint).forcePathStyle(true).build();
+    private <T> T call(String action, Call<T> call) throws ArchiveAwayException {
+        try {
+            return call.run();
+        } catch (IOException | SdkException e) {
+            throw ArchiveAwayException.of(action, name, String.valueOf(e.getMessage()), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw ArchiveAwayException.of(action, name, "the caller was interrupted", e);
+        }
     }
 
-    private PutObjectRequest.Builder upload(String key, Checksum checksum, Duration timeout) {
-        byte[] crc =
-                ByteBuffer.allocate(Integer.BYTES).putInt(checksum.crc32c()).array();
-        return PutObjectRequest.builder()
-                .bucket(bucket)
-                .key(name(key))
-                .contentLength(checksum.sizeBytes())
-                .checksumCRC32C(Base64.getEncoder().encodeToString(crc))
-                .overrideConfiguration(within(timeout));
+    private Request upload(String key, Body body, Checksum checksum, Map<String, String> conditions) {
+        Map<String, String> headers = new HashMap<>(conditions);
+        headers.put("Content-Length", Long.toString(checksum.sizeBytes()));
+        headers.put(CHECKSUM, base64(checksum));
+        return new Request(PUT, path(key), Map.of(), headers, body, null);
     }
 
-    private GetObjectRequest.Builder reading(String key, Duration timeout) {
-        return GetObjectRequest.builder().bucket(bucket).key(name(key)).overrideConfiguration(within(timeout));
-    }
-
-    private String name(String key) {
+    private String path(String key) {
         return root + ArchiveKeys.checked(key);
     }
 
-    /** Makes the SDK close the connection of a call that its caller has given up on. */
-    private static AwsRequestOverrideConfiguration within(Duration timeout) {
-        return AwsRequestOverrideConfiguration.builder().apiCallTimeout(timeout).build();
-    }
-
-    private static byte[] readRange(long offset, GetObjectResponse response, InputStream body) throws IOException {
-        if (!String.valueOf(response.contentRange()).startsWith("bytes " + offset + "-")) {
-            throw new IOException("the server ignores ranges");
-        }
-        byte[] bytes = body.readAllBytes();
-        requireWhole(bytes.length, response);
-        return bytes;
-    }
-
-    private static boolean copy(S3Client s3, GetObjectRequest request, OutputStream out) throws IOException {
-        try (ResponseInputStream<GetObjectResponse> body = s3.getObject(request)) {
-            requireWhole(body.transferTo(out), body.response());
+    /** False for a success. A missing bucket, or the 404 of some other server, is a failure like any other. */
+    private static boolean isAbsent(Answer answer) throws IOException {
+        if (answer.status() == NOT_FOUND
+                && S3Xml.parse(answer.body()).field("Code").equals("NoSuchKey")) {
             return true;
-        } catch (NoSuchKeyException e) {
-            return false;
         }
+        successful(answer);
+        return false;
     }
 
-    private static void requireWhole(long received, GetObjectResponse response) throws IOException {
-        if (response.contentLength() != null && received != response.contentLength()) {
+    private static Answer successful(Answer answer) throws IOException {
+        if (answer.status() / 100 == 2) {
+            return answer;
+        }
+        String reason = "";
+        if (answer.body().length > 0
+                && answer.headers().get(HttpHeaderNames.CONTENT_TYPE, "xml").contains("xml")) {
+            S3Xml error = S3Xml.parse(answer.body());
+            reason = (", " + error.field("Code") + ": " + error.field("Message")).replaceAll("\\p{Cntrl}", " ");
+        }
+        throw new IOException("HTTP " + answer.status() + reason);
+    }
+
+    /** An object that another tool copied here may have no checksum, or one of its parts' checksums. */
+    private static void requireIntact(Answer answer, Checksum received) throws IOException {
+        String sent = answer.headers().get(CHECKSUM);
+        if (length(answer) >= 0 && length(answer) != received.sizeBytes()) {
             throw new IOException(
-                    "the answer was cut after " + received + " of " + response.contentLength() + " bytes");
+                    "the answer was cut after " + received.sizeBytes() + " of " + length(answer) + " bytes");
+        }
+        if (sent != null && !sent.contains("-") && !sent.equals(base64(received))) {
+            throw new IOException("the answer does not match its checksum");
         }
     }
 
-    private static <T> Optional<T> ifPresent(Supplier<T> call) {
-        try {
-            return Optional.of(call.get());
-        } catch (NoSuchKeyException e) {
-            return Optional.empty();
-        }
+    private static long length(Answer answer) {
+        return Long.parseLong(answer.headers().get(HttpHeaderNames.CONTENT_LENGTH, "-1"));
     }
 
-    private static <T> Optional<T> unless(int status, Supplier<T> call) {
-        try {
-            return Optional.of(call.get());
-        } catch (S3Exception e) {
-            if (e.statusCode() != status) {
+    private static String base64(Checksum checksum) {
+        return Base64.getEncoder()
+                .encodeToString(ByteBuffer.allocate(Integer.BYTES)
+                        .putInt(checksum.crc32c())
+                        .array());
+    }
+
+    private static final class FileSink implements HttpConnections.Sink {
+        private final FileChannel file;
+        private final CRC32C crc = new CRC32C();
+        private volatile @Nullable IOException failure;
+
+        FileSink(FileChannel file) {
+            this.file = file;
+        }
+
+        @Override
+        public void write(ByteBuffer piece) throws IOException {
+            crc.update(piece.duplicate());
+            try {
+                while (piece.hasRemaining()) {
+                    file.write(piece);
+                }
+            } catch (IOException e) {
+                failure = e;
                 throw e;
             }
-            return Optional.empty();
         }
     }
 }

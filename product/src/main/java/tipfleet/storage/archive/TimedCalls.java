@@ -19,7 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Runs a store's calls on other threads, so that the caller's timeout holds even where the call cannot be stopped, as on
+ * Runs a folder's calls on other threads, so that the caller's timeout holds even where the call cannot be stopped, as on
  * a hung mount. A store that hangs ties up these threads and no others.
  */
 final class TimedCalls implements AutoCloseable {
@@ -92,7 +92,7 @@ final class TimedCalls implements AutoCloseable {
     }
 
     private ArchiveAwayException away(String action, String reason, Exception cause) {
-        return new ArchiveAwayException("cannot %s in the archive %s: %s".formatted(action, store, reason), cause);
+        return ArchiveAwayException.of(action, store, reason, cause);
     }
 
     /** Tells a full local disk from a failure of the store. */

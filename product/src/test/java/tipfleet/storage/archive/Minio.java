@@ -3,7 +3,6 @@ package tipfleet.storage.archive;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -17,13 +16,14 @@ import java.util.Objects;
 public final class Minio implements AutoCloseable {
     public static final String BUCKET = "ledger";
 
-    private static final String USER = "tipfleet";
-    private static final String PASSWORD = "only-for-tests";
+    static final String USER = "tipfleet";
+    static final String PASSWORD = "only-for-tests";
 
     private final Path folder;
     private final int port = freePort();
     private Process process;
 
+    /** It speaks HTTPS if the folder has {@code certificates/public.crt} and {@code private.key}. */
     public Minio(Path folder) throws IOException {
         this.folder = folder;
         Files.createDirectories(folder.resolve("data").resolve(BUCKET));
@@ -40,7 +40,8 @@ public final class Minio implements AutoCloseable {
     }
 
     public URI endpoint() {
-        return URI.create("http://127.0.0.1:" + port);
+        return URI.create(
+                (Files.exists(folder.resolve("certificates/public.crt")) ? "https" : "http") + "://127.0.0.1:" + port);
     }
 
     public ArchiveLocation location(String prefix) {
@@ -83,10 +84,12 @@ public final class Minio implements AutoCloseable {
         process.destroyForcibly().onExit().join();
     }
 
-    private boolean isReady() throws IOException {
-        var health = (HttpURLConnection)
-                endpoint().resolve("/minio/health/cluster").toURL().openConnection();
-        return health.getResponseCode() == 200;
+    private boolean isReady() throws IOException, InterruptedException {
+        String health = endpoint() + "/minio/health/cluster";
+        return new ProcessBuilder("curl", "-sfk", "--noproxy", "*", "-m", "5", health)
+                        .start()
+                        .waitFor()
+                == 0;
     }
 
     private static int freePort() throws IOException {

@@ -10,8 +10,10 @@ import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.storage.archive.FaultyProxy.Fault;
 
@@ -136,6 +140,58 @@ class S3StoreTest extends ObjectStoreContract {
                     .ignoreExceptions()
                     .until(() -> rotating.get("key", TIMEOUT).isEmpty());
         }
+    }
+
+    @Test
+    void hostWhoseClockIsHoursWrongStillReachesTheServer() throws IOException {
+        Clock wrong = Clock.offset(Clock.systemUTC(), Duration.ofHours(-3));
+        var keys = StaticCredentialsProvider.create(AwsBasicCredentials.create(Minio.USER, Minio.PASSWORD));
+        try (ObjectStore skewed = new S3Store(
+                "skewed", "", new S3Requests(minio.endpoint().resolve("/ledger/"), "us-east-1", keys, wrong))) {
+            skewed.put("skewed", DIGITS, TIMEOUT);
+
+            assertThat(skewed.get("skewed", TIMEOUT)).contains(DIGITS);
+        }
+    }
+
+    @Test
+    void httpsWorksOnlyWithATrustedCertificateForThatHost() throws Exception {
+        String script = """
+            mkdir certificates && cd certificates
+            openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test \\
+                -addext subjectAltName=IP:127.0.0.1 -keyout private.key -out public.crt
+            "$0/bin/keytool" -importcert -noprompt -file public.crt -keystore ../trusted.jks -storetype JKS -storepass public
+            """;
+        ProcessBuilder certify = new ProcessBuilder("sh", "-ec", script, System.getProperty("java.home"));
+        assertThat(certify.directory(folder.toFile()).start().waitFor()).isZero();
+        Path file = Files.write(folder.resolve("file"), new byte[3_000_000]);
+        try (Minio secure = new Minio(folder);
+                ObjectStore distrusting = secure.location("tls").open()) {
+            System.setProperty(
+                    "javax.net.ssl.trustStore", folder.resolve("trusted.jks").toString());
+            URI otherName = URI.create("https://localhost:" + secure.endpoint().getPort());
+            try (ObjectStore trusting = secure.location("tls").open();
+                    ObjectStore misnamed = ArchiveLocation.s3("s3://ledger/tls", otherName, "us-east-1", secure.keys())
+                            .open()) {
+                trusting.put("key", file, Checksum.of(file), TIMEOUT);
+                assertThat(trusting.download("key", folder.resolve("copy"), TIMEOUT))
+                        .isTrue();
+                assertThat(folder.resolve("copy")).hasSameBinaryContentAs(file);
+
+                assertAway(() -> distrusting.get("key", TIMEOUT), "SSLHandshakeException");
+                assertAway(() -> misnamed.get("key", TIMEOUT), "SSLHandshakeException");
+            } finally {
+                System.clearProperty("javax.net.ssl.trustStore");
+            }
+        }
+    }
+
+    @Test
+    void amazonsBucketsAreNamedInTheHostWhereACertificateAllows() {
+        ArchiveLocation amazon = ArchiveLocation.s3("s3://ledger", null, "eu-west-1", null);
+
+        assertThat(amazon.bucketUrl("ledger", "eu-west-1")).hasToString("https://ledger.s3.eu-west-1.amazonaws.com/");
+        assertThat(amazon.bucketUrl("a.b", "eu-west-1")).hasToString("https://s3.eu-west-1.amazonaws.com/a.b/");
     }
 
     @Test

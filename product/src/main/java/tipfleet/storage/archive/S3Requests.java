@@ -1,0 +1,163 @@
+package tipfleet.storage.archive;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Date;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Hosts;
+import tipfleet.runtime.net.HttpConnections;
+import tipfleet.runtime.net.HttpConnections.Answer;
+import tipfleet.runtime.net.HttpConnections.Body;
+import tipfleet.runtime.net.HttpConnections.Sink;
+import tipfleet.runtime.net.Transport;
+
+/**
+ * Signs requests to one bucket with the AWS SDK's signer, sends them, and repeats those that the server asks to have
+ * repeated. The SDK's own client costs several times the processor; journal/archive.md has the figures.
+ */
+final class S3Requests implements AutoCloseable {
+    private static final int ATTEMPTS = 3;
+    private static final int FIRST_PAUSE_MILLIS = 40;
+    private static final Duration HARMLESS_SKEW = Duration.ofMinutes(4);
+
+    /** Transfers read and write files on this loop, so a slow disk must not hold up the small calls on the other. */
+    private static final class Transfers {
+        static final EventLoop LOOP = Transport.eventLoops("archive", 1).next();
+    }
+
+    record Request(
+            SdkHttpMethod method,
+            String key,
+            Map<String, String> query,
+            Map<String, String> headers,
+            Body body,
+            @Nullable Sink sink) {
+        static Request of(SdkHttpMethod method, String key, Map<String, String> headers) {
+            return new Request(method, key, Map.of(), headers, Body.NONE, null);
+        }
+    }
+
+    private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
+    private final URI bucket;
+    private final Endpoint server;
+    private final String region;
+    private final AwsCredentialsProvider credentials;
+    private final HttpConnections calls;
+    private final HttpConnections transfers;
+
+    /** The server's time as far as it is known. It refuses a signature that is dated minutes away. */
+    private volatile Clock clock;
+
+    /** The bucket's URL ends in a slash. */
+    S3Requests(URI bucket, String region, AwsCredentialsProvider credentials, Clock clock) {
+        this.clock = clock;
+        this.bucket = bucket;
+        this.server = Hosts.endpoint(bucket);
+        this.region = region;
+        this.credentials = credentials;
+        BiConsumer<Channel, Endpoint> tls = Hosts.isSecure(bucket) ? publicTls() : null;
+        calls = new HttpConnections(Transport.apiLoop(), null, tls);
+        transfers = new HttpConnections(Transfers.LOOP, null, tls);
+    }
+
+    Answer send(Request request, Duration timeout) throws IOException, InterruptedException {
+        Deadline deadline = Deadline.after(timeout);
+        boolean transfer = request.sink() != null || request.body() instanceof Body.File;
+        for (int attempt = 1; ; attempt++) {
+            Answer answer = (transfer ? transfers : calls)
+                    .exchange(server, signed(request), request.body(), request.sink(), deadline.left());
+            Duration pause = Duration.ofMillis(ThreadLocalRandom.current().nextInt(FIRST_PAUSE_MILLIS << attempt));
+            boolean passing = answer.status() == 500
+                    || answer.status() == 503
+                    || (answer.status() == 403 && correctsClock(answer));
+            if (!passing || attempt == ATTEMPTS || pause.compareTo(deadline.left()) >= 0) {
+                return answer;
+            }
+            Thread.sleep(pause);
+        }
+    }
+
+    @Override
+    public void close() {
+        calls.close();
+        transfers.close();
+    }
+
+    /** The body is not hashed for the signature. Its checksum is among the signed headers instead. */
+    private HttpRequest signed(Request request) {
+        SdkHttpRequest.Builder plain = SdkHttpRequest.builder()
+                .method(request.method())
+                .protocol(bucket.getScheme())
+                .host(server.host().contains(":") ? "[" + server.host() + "]" : server.host())
+                .port(server.port())
+                .encodedPath(bucket.getRawPath() + request.key());
+        request.query().forEach(plain::putRawQueryParameter);
+        request.headers().forEach(plain::putHeader);
+        SdkHttpRequest signed = signer.sign(signing -> signing.identity(credentials.resolveCredentials())
+                        .request(plain.build())
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                        .putProperty(HttpSigner.SIGNING_CLOCK, clock))
+                .request();
+        HttpRequest head = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1,
+                HttpMethod.valueOf(request.method().name()),
+                signed.encodedPath()
+                        + signed.encodedQueryParameters()
+                                .map(query -> "?" + query)
+                                .orElse(""));
+        signed.forEachHeader((name, values) -> head.headers().set(name, values));
+        return head;
+    }
+
+    private boolean correctsClock(Answer answer) {
+        Date date = DateFormatter.parseHttpDate(answer.headers().get(HttpHeaderNames.DATE, ""));
+        Clock present = clock;
+        Duration skew = date == null ? Duration.ZERO : Duration.between(present.instant(), date.toInstant());
+        if (skew.abs().compareTo(HARMLESS_SKEW) < 0) {
+            return false;
+        }
+        clock = Clock.offset(present, skew);
+        return true;
+    }
+
+    /** Trusts what the JDK trusts, and checks the host's name. */
+    private static BiConsumer<Channel, Endpoint> publicTls() {
+        try {
+            SslContext context = SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.OPENSSL)
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build();
+            return (channel, to) ->
+                    channel.pipeline().addLast(context.newHandler(channel.alloc(), to.host(), to.port()));
+        } catch (SSLException e) {
+            throw new IllegalStateException("cannot set up TLS", e);
+        }
+    }
+}
