@@ -20,8 +20,8 @@ final class Grants {
     /** A replica whose last proof of hearing is this old is asked for another at once, before it counts as silent. */
     private static final long NEARLY_SILENT = Timing.SILENCE / 2;
 
-    /** A renewal from a replica that has a lease waits this long for others, or rounds would run back to back. */
-    private static final long GATHERING = 15 * Timing.MILLISECOND;
+    /** A renewal that changes nothing waits this long for others, since each round costs every node packets. */
+    private static final long GATHERING = 60 * Timing.MILLISECOND;
 
     private record Renewed(ToReplica.Receipt receipt, boolean nearlySilent) {}
 
@@ -45,10 +45,10 @@ final class Grants {
         this.rosters = new RosterDeliveries(log);
     }
 
-    void answerAfterRound(Member member, ToReplica.Receipt receipt, long now) {
+    void answerAfterRound(Member member, ToReplica.Receipt receipt, boolean hasNews, long now) {
         boolean nearlySilent = now - member.heardStamp > NEARLY_SILENT;
         awaitingRound.put(member, new Renewed(receipt, nearlySilent));
-        boolean canWait = member.confirmed != null && !nearlySilent;
+        boolean canWait = member.confirmed != null && !nearlySilent && !hasNews && member.chainVersion == log.chain().version();
         roundDueAt = Math.min(roundDueAt, now + (canWait ? GATHERING : 0));
     }
 
