@@ -29,7 +29,9 @@ final class IdealNode extends SimulatedCoordinator {
     @Override
     PollReply pollReply() {
         return new PollReply(
-                started == null ? null : new PollAnswer(started, StartNumbers.NONE), raft.leader() == this, 1);
+                started == null ? null : new PollAnswer(started, StartNumbers.NONE),
+                raft.leader() == this,
+                pollSpacing);
     }
 
     @Override

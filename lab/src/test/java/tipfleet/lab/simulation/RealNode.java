@@ -75,7 +75,7 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
 
     @Override
     PollReply pollReply() {
-        return new PollReply(replication.pollAnswer(), leads(), 1);
+        return new PollReply(replication.pollAnswer(), leads(), pollSpacing);
     }
 
     @Override

@@ -3,6 +3,7 @@ package tipfleet.lab.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.SlowTip;
@@ -14,6 +15,10 @@ import tipfleet.protocol.poll.PollReply;
 abstract class SimulatedCoordinator extends Host implements Effects {
     final Coordinator coordinator;
     final Front front;
+
+    /** Fronts spare the leader only when the nodes are busy, as those of fleets of an even size pretend to be. */
+    final long pollSpacing;
+
     final List<SlowTip> slowTips = new ArrayList<>();
     private final Network network;
     private boolean timing;
@@ -22,6 +27,7 @@ abstract class SimulatedCoordinator extends Host implements Effects {
     SimulatedCoordinator(String name, World world) {
         super(name, world.scheduler);
         front = new Front(this, world);
+        pollSpacing = world.setup.replicas() % 2 == 0 ? 2 * Timing.MILLISECOND : 0;
         network = world.network;
         coordinator = new Coordinator(world.setup.policy(), this);
     }

@@ -48,7 +48,10 @@ final class Grants {
     void answerAfterRound(Member member, ToReplica.Receipt receipt, boolean hasNews, long now) {
         boolean nearlySilent = now - member.heardStamp > NEARLY_SILENT;
         awaitingRound.put(member, new Renewed(receipt, nearlySilent));
-        boolean canWait = member.confirmed != null && !nearlySilent && !hasNews && member.chainVersion == log.chain().version();
+        boolean canWait = member.confirmed != null
+                && !nearlySilent
+                && !hasNews
+                && member.chainVersion == log.chain().version();
         roundDueAt = Math.min(roundDueAt, now + (canWait ? GATHERING : 0));
     }
 

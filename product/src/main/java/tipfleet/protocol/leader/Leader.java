@@ -162,14 +162,15 @@ final class Leader {
     private void accept(Member member, Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
         boolean newPeer = member.link == null;
         ReplicaState before = member.state;
-member.report(link, renewal);
+        member.report(link, renewal);
         fleet.place(member, now);
         if (newPeer) {
             effects.peersChanged();
         } else if (renewal.hello() != null) {
             sendSources(member);
         }
-        grants.answerAfterRound(member, new ToReplica.Receipt(renewal.number(), renewal.sentAt()), member.state != before, now);
+        grants.answerAfterRound(
+                member, new ToReplica.Receipt(renewal.number(), renewal.sentAt()), member.state != before, now);
     }
 
     private void sendSources(Member member) {

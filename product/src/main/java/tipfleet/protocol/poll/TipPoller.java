@@ -26,7 +26,7 @@ public final class TipPoller {
     /** Long enough to ride out a stall or an election, and short enough to leave the client time for another front. */
     public static final long MAX_WAIT = 700 * Timing.MILLISECOND;
 
-    /** The followers get this long before the leader is asked too, and a poll that proves nothing is repeated. */
+    /** Busy followers get this long before the leader is asked too, and a poll that proves nothing is repeated. */
     private static final long PATIENCE = 3 * Timing.MILLISECOND;
 
     /** Each poll costs the front two writes and two reads, however few requests share it. */
@@ -84,9 +84,10 @@ public final class TipPoller {
         if (named(node).replied(poll, reply, now)) {
             majorities = AgreeingNodes.among(nodes);
         }
+        boolean needsLeader = !followersSuffice(now);
         spacing = LEAST_SPACING;
         for (PolledNode each : nodes) {
-            spacing = Math.max(spacing, each.wantedSpacing(sent));
+            spacing = Math.max(spacing, each.leads() && !needsLeader ? 0 : each.wantedSpacing(sent));
         }
         for (AgreeingNodes majority : majorities) {
             decide(majority.poll(), majority.tip());
@@ -128,8 +129,9 @@ public final class TipPoller {
         return sentAt + (wanted() > sent ? spacing : Math.max(spacing, PATIENCE));
     }
 
+    /** While the nodes have room, all are asked. A proof then takes the second reply of three, which hides one node's stall. */
     private void ask(long now) {
-        boolean spareLeader = followersSuffice(now);
+        boolean spareLeader = spacing > LEAST_SPACING && followersSuffice(now);
         for (PolledNode node : nodes) {
             if (node.mayAsk(sent, now) && !(spareLeader && node.leads())) {
                 node.asked(sent, now);

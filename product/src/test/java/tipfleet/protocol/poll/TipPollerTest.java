@@ -24,7 +24,7 @@ class TipPollerTest implements TipPoller.Host {
     private final List<String> asked = new ArrayList<>();
     private final List<PollResult> results = new ArrayList<>();
     private long now;
-    private long spacingMicros;
+    private long spacingMicros = 2_000;
 
     @BeforeEach
     void learnWhoLeads() {
@@ -37,7 +37,7 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @Test
-    void anIdleFrontPollsNobodyAndABusyOneSparesTheLeader() {
+    void anIdleFrontPollsNobodyAndTheLeaderOfBusyNodesIsSpared() {
         assertThat(poller.nextDeadlineNanos()).isEqualTo(Timing.NEVER);
 
         long ticket = request();
@@ -48,6 +48,22 @@ class TipPollerTest implements TipPoller.Host {
 
         assertThat(asked).containsExactly("A2", "B2");
         assertThat(results).containsExactly(new PollResult(ticket, T0));
+    }
+
+    @Test
+    void whileTheNodesHaveRoomAStalledFollowerDelaysNothing() {
+        spacingMicros = 300;
+        long first = request();
+        reply("A", first, T0);
+        reply("B", first, T0);
+        runFor(MILLISECOND);
+
+        long second = request();
+        reply("A", second, T0);
+        reply("C", second, T0);
+
+        assertThat(asked).containsExactly("A2", "B2", "A3", "B3", "C3");
+        assertThat(results).last().isEqualTo(new PollResult(second, T0));
     }
 
     @Test
@@ -131,7 +147,7 @@ class TipPollerTest implements TipPoller.Host {
             reply("B", poll, T0);
         }
 
-        assertThat(asked.size() / 2).isBetween(pollsASecond - 1, pollsASecond + 2);
+        assertThat(asked).filteredOn(poll -> poll.startsWith("A")).hasSizeBetween(pollsASecond - 1, pollsASecond + 2);
     }
 
     private long request() {
