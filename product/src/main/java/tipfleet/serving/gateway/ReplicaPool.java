@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,13 @@ final class ReplicaPool implements AutoCloseable {
 
     /** Large answers that are arriving. Those that have arrived are counted with their clients' connections. */
     private static final long ARRIVING_BYTES = 192 << 20;
+
+    private static final int DRAWS = 16;
+
+    /** A replica that is not ready is asked again this often, in a small fleet. It also says so by itself at each new tip. */
+    private static final long UNREADY_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final int SMALL_FLEET = 50;
 
     private final Network network;
     private final List<LinkPacer> pacers = new ArrayList<>();
@@ -93,9 +101,10 @@ final class ReplicaPool implements AutoCloseable {
 
     /** Call it every few milliseconds. */
     synchronized void check(long nowNanos) {
+        long unreadyPingNanos = UNREADY_PING_NANOS * Math.max(1, links.size() / SMALL_FLEET);
         int count = 0;
         for (ReplicaLink link : links) {
-            link.check(nowNanos);
+            link.check(nowNanos, unreadyPingNanos);
             count += link.isReady() && link.silenceNanos(nowNanos) < ReplicaLink.DEAD_SILENCE_NANOS ? 1 : 0;
         }
         serving = count;
@@ -103,7 +112,7 @@ final class ReplicaPool implements AutoCloseable {
             servingNanos = nowNanos;
         }
         retiring.removeIf(link -> {
-            link.check(nowNanos);
+            link.check(nowNanos, unreadyPingNanos);
             boolean done = link.outstanding() == 0;
             if (done) {
                 link.close();
@@ -119,9 +128,12 @@ final class ReplicaPool implements AutoCloseable {
     }
 
     private static @Nullable ReplicaLink draw(List<ReplicaLink> all, Predicate<ReplicaLink> usable) {
-        int start = ThreadLocalRandom.current().nextInt(Math.max(1, all.size()));
-        for (int i = 0; i < all.size(); i++) {
-            ReplicaLink link = all.get((start + i) % all.size());
+        // Only the last draw begins a search. Otherwise the replica after a run of unusable ones would get all their
+        // calls.
+        int at = 0;
+        for (int i = 0; i < (all.isEmpty() ? 0 : DRAWS + all.size()); i++) {
+            at = i < DRAWS ? ThreadLocalRandom.current().nextInt(all.size()) : (at + 1) % all.size();
+            ReplicaLink link = all.get(at);
             if (usable.test(link)) {
                 return link;
             }

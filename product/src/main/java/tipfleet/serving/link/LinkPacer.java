@@ -17,8 +17,8 @@ import tipfleet.serving.answer.Loops;
 public final class LinkPacer {
     public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** Five calls a tick. With fewer, ticks would add half of one to every wait, and save little. */
-    private static final int BUSY_CALLS = 500;
+    /** Ten calls a tick. With fewer, ticks would add half of one to every wait, and save little. */
+    private static final int BUSY_CALLS = 1000;
 
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

@@ -42,7 +42,6 @@ public final class ReplicaLink implements AutoCloseable {
     private static final long REDIAL_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long IDLE_PING_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long UNREADY_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long CANCEL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long NOT_WAITING = Long.MAX_VALUE;
@@ -177,15 +176,14 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     /** Keeps the replica's health known, and gives up a dead connection. Call it every few milliseconds. */
-    public synchronized void check(long nowNanos) {
+    public synchronized void check(long nowNanos, long unreadyPingNanos) {
         if (channel == null) {
             return;
         }
         long silence = silenceNanos(nowNanos);
         if (silence > REDIAL_SILENCE_NANOS) {
             channel.close();
-        } else if (silence > PROBE_NANOS
-                || nowNanos - heardNanos > (isReady() ? IDLE_PING_NANOS : UNREADY_PING_NANOS)) {
+        } else if (silence > PROBE_NANOS || nowNanos - heardNanos > (isReady() ? IDLE_PING_NANOS : unreadyPingNanos)) {
             ping();
         }
         if (!cancelled.isEmpty() && nowNanos - cancelledNanos > CANCEL_NANOS) {

@@ -103,6 +103,21 @@ class RoutingTest {
         });
     }
 
+    @Test
+    void runOfUnusableReplicasDoesNotOverloadTheNext() throws IOException {
+        List<ScriptedReplica> all = List.copyOf(replicas.values());
+        all.subList(0, 6).forEach(replica -> replica.mood = Mood.UNREADY);
+        front.awaitReady(2);
+
+        for (int i = 0; i < 400; i++) {
+            answererOf(hash(i));
+        }
+
+        assertThat(all.getLast().calls.get())
+                .as("a fair share is 200, and an eighth 50")
+                .isGreaterThan(120);
+    }
+
     /** Waits until a run of fresh hashes are all answered by their first owners. */
     private void routeByKey() {
         front.gateway.routeByKey(List.copyOf(replicas.keySet()));
