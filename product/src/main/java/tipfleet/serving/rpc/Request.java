@@ -1,5 +1,6 @@
 package tipfleet.serving.rpc;
 
+import tools.jackson.core.exc.StreamConstraintsException;
 import static tipfleet.serving.rpc.RpcException.Code.INVALID_REQUEST;
 import static tipfleet.serving.rpc.RpcException.Code.PARSE_ERROR;
 
@@ -18,10 +19,14 @@ public record Request(boolean batch, List<Entry> entries) {
     /** As large as the batches that viem makes by default. */
     static final int MAX_BATCH = 1_000;
 
+    /** A hundred for each call of the largest batch. A refusal parses the body on an event loop, so it must be quick. */
+    static final int MAX_TOKENS = 100_000;
+
     private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(16)
                             .maxNumberLength(100)
+                            .maxTokenCount(MAX_TOKENS)
                             .build())
                     // Names are the client's to choose, so they must not collect in a table that requests share.
                     .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
@@ -57,6 +62,8 @@ public record Request(boolean batch, List<Entry> entries) {
         JsonNode json;
         try {
             json = JSON.readTree(body);
+        } catch (StreamConstraintsException e) {
+            return rejected(PARSE_ERROR, "the body is nested too deeply, or has too many values or too long a number");
         } catch (JacksonException | NumberFormatException e) {
             return rejected(PARSE_ERROR, "the body is not valid JSON");
         }

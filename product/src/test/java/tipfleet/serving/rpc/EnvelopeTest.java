@@ -76,6 +76,13 @@ class EnvelopeTest {
     }
 
     @Test
+    void aBodyOfCountlessTinyValuesIsNotParsedToItsEnd() {
+        JsonNode reply = rpc.reply(request("eth_chainId", "{},".repeat(Request.MAX_TOKENS / 2) + "{}"));
+
+        assertThat(reply.at("/error/message").stringValue()).contains("too many values");
+    }
+
+    @Test
     void notificationsGetNoReply() {
         Reply reply = rpc.post("[" + NOTIFICATION + "]");
 
