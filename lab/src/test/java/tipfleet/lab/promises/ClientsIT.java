@@ -1,5 +1,6 @@
 package tipfleet.lab.promises;
 
+import java.net.http.HttpRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -167,6 +168,35 @@ class ClientsIT {
         } finally {
             site.stop(0);
         }
+    }
+
+    @Test
+    void theGatewayPassesOnAResultInParts() throws Exception {
+        Block large = ledger.after(tip, 3);
+        large.transactions().forEach(payment -> ((ObjectNode) payment).put("data", "0x" + "ab".repeat(10 << 20)));
+        publish(large, "?wait=tip");
+        String call = "{'jsonrpc':'2.0','id':1,'method':'eth_getBlockByHash','params':['%s',true]}".formatted(tip.hash());
+
+        Http reply = UpFleet.eventually(
+                () -> Http.send(HttpRequest.newBuilder(fleet.url(GATEWAY).resolve("/rpc"))
+                        .POST(HttpRequest.BodyPublishers.ofString(call.replace('\'', '"')))),
+                response -> response.status() != 429);
+
+        assertThat(reply.text().length()).isGreaterThan(60 << 20);
+        assertThat(reply.text().split("\"transactionIndex\"", -1).length).isEqualTo(1 + 3);
+        assertThat(reply.text().endsWith("}]}}")).isTrue();
+        grow(1);
+    }
+
+    @Test
+    void theGatewaySaysWhenTheFleetHasLostTheLedgerAndWhenItHasFoundIt() throws Exception {
+        grow(20);
+        Block rival = ledger.after(tip.ancestor(19));
+        assertThat(fleet.offer("", rival).at("/error/code")).isEqualTo("fork_too_deep");
+
+        await().atMost(Child.PATIENCE).until(() -> fleet.query(GATEWAY, "/v1/tip").header("Ledger-Lost") != null);
+        grow(1);
+        await().atMost(Child.PATIENCE).until(() -> fleet.query(GATEWAY, "/v1/tip").header("Ledger-Lost") == null);
     }
 
     /** Serves a page with that script, and collects the query strings that it sends to /heard. */

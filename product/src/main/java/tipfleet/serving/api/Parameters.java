@@ -1,5 +1,7 @@
 package tipfleet.serving.api;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
@@ -11,33 +13,42 @@ import org.jspecify.annotations.Nullable;
  * and never repeats the client's text.
  */
 final class Parameters {
-    private final Map<String, List<String>> values;
+    private final List<String> names = new ArrayList<>();
+    private final List<String> values = new ArrayList<>();
 
     /**
      * Refuses any name but those known. Whoever writes {@code ?heigth=5} or {@code ?order=asc} would otherwise get a true
      * answer to another question. Names that begin with an underscore are free, for those who must make a URL unique.
      */
-    Parameters(QueryStringDecoder target, String... known) {
-        try {
-            values = target.parameters();
-        } catch (IllegalArgumentException e) {
-            // Netty's message repeats the client's text.
-            throw new IllegalArgumentException("query string: a % is not followed by two hex digits", e);
-        }
-        for (String name : values.keySet()) {
-            if (!name.startsWith("_") && !List.of(known).contains(name)) {
+    Parameters(String query, String... known) {
+        // Netty's decoder goes a character at a time, and took half the time of routing a request.
+        for (int from = 0, to; from < query.length(); from = to + 1) {
+            int ampersand = query.indexOf('&', from);
+            to = ampersand < 0 ? query.length() : ampersand;
+            int equals = query.indexOf('=', from, to);
+            String name = decode(query.substring(from, equals < 0 ? to : equals));
+            if (Arrays.asList(known).contains(name)) {
+                names.add(name);
+                values.add(equals < 0 ? "" : decode(query.substring(equals + 1, to)));
+            } else if (from < to && !name.startsWith("_")) {
                 throw new IllegalArgumentException("query string: unknown parameter; this route takes "
                         + (known.length == 0 ? "none" : String.join(", ", known)));
             }
         }
     }
 
-    static void requireNone(QueryStringDecoder target) {
-        var _ = new Parameters(target);
+    static void requireNone(String query) {
+        var _ = new Parameters(query);
     }
 
     List<String> all(String name) {
-        return values.getOrDefault(name, List.of());
+        List<String> given = new ArrayList<>();
+        for (int i = 0; i < names.size(); i++) {
+            if (names.get(i).equals(name)) {
+                given.add(values.get(i));
+            }
+        }
+        return given;
     }
 
     /** The parameter's value, or null if it is not given. */
@@ -59,6 +70,15 @@ final class Parameters {
             return parser.apply(text);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static String decode(String text) {
+        try {
+            return text.indexOf('%') < 0 ? text : QueryStringDecoder.decodeComponent(text);
+        } catch (IllegalArgumentException e) {
+            // Netty's message repeats the client's text.
+            throw new IllegalArgumentException("query string: a % is not followed by two hex digits", e);
         }
     }
 

@@ -26,16 +26,12 @@ public final class Router {
             "unknown_route",
             "no such route; try /v1/tip, /v1/blocks/..., /v1/transactions/..., /v1/accounts/..., /v1/stream or /rpc");
 
-    // The decoder silently drops parameters past its maximum; the limit on the request line bounds them instead.
-    private static final QueryStringDecoder.Builder TARGETS =
-            QueryStringDecoder.builder().maxParams(Integer.MAX_VALUE).semicolonIsNormalChar(true);
-
     private Router() {}
 
     public static Route route(HttpMethod method, String target) {
         Route route;
         try {
-            route = parse(TARGETS.build(withoutAuthority(target)));
+            route = parse(withoutAuthority(target));
         } catch (IllegalArgumentException e) {
             route = Route.Rejected.badRequest(String.valueOf(e.getMessage()));
         }
@@ -64,64 +60,68 @@ public final class Router {
         return target.startsWith("/") ? target : target.replaceFirst("^(?i)https?://[^/?#]*", "");
     }
 
-    private static Route parse(QueryStringDecoder target) {
-        String path = target.rawPath();
+    private static Route parse(String target) {
+        int fragment = target.indexOf('#');
+        int end = fragment < 0 ? target.length() : fragment;
+        int question = target.indexOf('?', 0, end);
+        String path = target.substring(0, question < 0 ? end : question);
+        String query = question < 0 ? "" : target.substring(question + 1, end);
         return switch (path) {
-            case "/v1/tip" -> plain(target, new Route.TipHeader());
-            case "/v1/blocks" -> blocks(new Parameters(target, "limit", "cursor", "before", "after"));
-            case "/v1/accounts" -> balances(new Parameters(target, "address", "height"));
-            case "/v1/stream" -> stream(new Parameters(target, "blocks", "after"));
+            case "/v1/tip" -> plain(query, new Route.TipHeader());
+            case "/v1/blocks" -> blocks(new Parameters(query, "limit", "cursor", "before", "after"));
+            case "/v1/accounts" -> balances(new Parameters(query, "address", "height"));
+            case "/v1/stream" -> stream(new Parameters(query, "blocks", "after"));
             case "/rpc" -> new Route.Rpc();
             case "/health/live" -> new Route.Live();
             case "/health/ready" -> new Route.Ready();
             case "/metrics" -> new Route.Metrics();
-            default -> member(path, target);
+            default -> member(path, query);
         };
     }
 
     /** {@code /v1/COLLECTION/KEY}, and the parts below it. */
-    private static Route member(String path, QueryStringDecoder target) {
+    private static Route member(String path, String query) {
         int keyStart = path.indexOf('/', "/v1/".length()) + 1;
         int slash = path.indexOf('/', keyStart);
         int keyEnd = slash < 0 ? path.length() : slash;
         String key = path.substring(keyStart, keyEnd);
         String part = path.substring(keyEnd);
         return switch (path.substring(0, keyStart)) {
-            case "/v1/transactions/" -> transaction(key, part, target);
-            case "/v1/accounts/" -> account(key, part, target);
-            case "/v1/blocks/" -> block(key, part, target);
+            case "/v1/transactions/" -> transaction(key, part, query);
+            case "/v1/accounts/" -> account(key, part, query);
+            case "/v1/blocks/" -> block(key, part, query);
             default -> UNKNOWN;
         };
     }
 
-    private static Route transaction(String key, String part, QueryStringDecoder target) {
+    private static Route transaction(String key, String part, String query) {
         return switch (part) {
-            case "" -> plain(target, new Route.TransactionByHash(hash(key)));
-            case "/receipt" -> plain(target, new Route.Receipt(hash(key)));
-            case "/logs" -> logs(hash(key), new Parameters(target, "limit", "cursor"));
+            case "" -> plain(query, new Route.TransactionByHash(hash(key)));
+            case "/receipt" -> plain(query, new Route.Receipt(hash(key)));
+            case "/logs" -> logs(hash(key), new Parameters(query, "limit", "cursor"));
             default -> UNKNOWN;
         };
     }
 
-    private static Route account(String key, String part, QueryStringDecoder target) {
+    private static Route account(String key, String part, String query) {
         return switch (part) {
-            case "" -> new Route.Balance(address(key), asOf(new Parameters(target, "height")));
-            case "/transactions" -> history(address(key), new Parameters(target, "limit", "cursor", "before", "after"));
+            case "" -> new Route.Balance(address(key), asOf(new Parameters(query, "height")));
+            case "/transactions" -> history(address(key), new Parameters(query, "limit", "cursor", "before", "after"));
             default -> UNKNOWN;
         };
     }
 
-    private static Route block(String key, String part, QueryStringDecoder target) {
+    private static Route block(String key, String part, String query) {
         return switch (part) {
-            case "" -> plain(target, new Route.Header(field("block", key, Router::blockId)));
+            case "" -> plain(query, new Route.Header(field("block", key, Router::blockId)));
             case "/transactions" ->
-                blockTransactions(field("block", key, Router::fixedBlockId), new Parameters(target, "limit", "cursor"));
+                blockTransactions(field("block", key, Router::fixedBlockId), new Parameters(query, "limit", "cursor"));
             default -> UNKNOWN;
         };
     }
 
-    private static Route plain(QueryStringDecoder target, Route route) {
-        Parameters.requireNone(target);
+    private static Route plain(String query, Route route) {
+        Parameters.requireNone(query);
         return route;
     }
 
@@ -147,8 +147,12 @@ public final class Router {
             throw new IllegalArgumentException("address: expected 1 to " + MAX_ITEMS + ", not " + texts.size());
         }
         List<Address> addresses = new ArrayList<>(texts.size());
-        for (String text : texts) {
-            addresses.add(field("address " + (addresses.size() + 1), text, Address::parse));
+        try {
+            for (String text : texts) {
+                addresses.add(Address.parse(text));
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("address " + (addresses.size() + 1) + ": " + e.getMessage(), e);
         }
         return new Route.Balances(addresses, asOf(parameters));
     }

@@ -1,5 +1,6 @@
 package tipfleet.serving.api;
 
+import java.util.List;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 
@@ -22,6 +23,8 @@ public enum Status {
     HEADERS_TOO_LARGE(HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE),
     UNAVAILABLE(HttpResponseStatus.SERVICE_UNAVAILABLE);
 
+    private static final List<Status> ALL = List.of(values());
+
     public final int code;
 
     @SuppressWarnings("ImmutableEnumChecker") // Only ever copied from.
@@ -33,7 +36,7 @@ public enum Status {
     }
 
     public static Status of(int code) {
-        for (Status status : values()) {
+        for (Status status : ALL) {
             if (status.code == code) {
                 return status;
             }

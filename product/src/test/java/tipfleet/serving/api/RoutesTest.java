@@ -194,6 +194,14 @@ class RoutesTest {
     }
 
     @Test
+    void aCursorOfTheFirstReleaseNamesNoListAndIsRefused() throws IOException {
+        String cursor = "AQAAAAAAAADAT24U674Ds6Tbt7DTvhXgUJhF253DG-9dhxTF9sreV_4AAAAAkbz2";
+
+        assertThat(replica.get("/v1/accounts/" + BOB + "/transactions?cursor=" + cursor).at("/error/message"))
+                .endsWith("start again from the first page");
+    }
+
+    @Test
     void aCursorWorksOnlyInItsOwnList() throws IOException {
         List<String> lists = List.of(
                 "/v1/blocks",
