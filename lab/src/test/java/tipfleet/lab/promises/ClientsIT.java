@@ -1,6 +1,5 @@
 package tipfleet.lab.promises;
 
-import java.net.http.HttpRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -175,7 +175,8 @@ class ClientsIT {
         Block large = ledger.after(tip, 3);
         large.transactions().forEach(payment -> ((ObjectNode) payment).put("data", "0x" + "ab".repeat(10 << 20)));
         publish(large, "?wait=tip");
-        String call = "{'jsonrpc':'2.0','id':1,'method':'eth_getBlockByHash','params':['%s',true]}".formatted(tip.hash());
+        String call =
+                "{'jsonrpc':'2.0','id':1,'method':'eth_getBlockByHash','params':['%s',true]}".formatted(tip.hash());
 
         Http reply = UpFleet.eventually(
                 () -> Http.send(HttpRequest.newBuilder(fleet.url(GATEWAY).resolve("/rpc"))
@@ -194,9 +195,11 @@ class ClientsIT {
         Block rival = ledger.after(tip.ancestor(19));
         assertThat(fleet.offer("", rival).at("/error/code")).isEqualTo("fork_too_deep");
 
-        await().atMost(Child.PATIENCE).until(() -> fleet.query(GATEWAY, "/v1/tip").header("Ledger-Lost") != null);
+        await().atMost(Child.PATIENCE)
+                .until(() -> fleet.query(GATEWAY, "/v1/tip").header("Ledger-Lost") != null);
         grow(1);
-        await().atMost(Child.PATIENCE).until(() -> fleet.query(GATEWAY, "/v1/tip").header("Ledger-Lost") == null);
+        await().atMost(Child.PATIENCE)
+                .until(() -> fleet.query(GATEWAY, "/v1/tip").header("Ledger-Lost") == null);
     }
 
     /** Serves a page with that script, and collects the query strings that it sends to /heard. */

@@ -5,7 +5,6 @@ import static tipfleet.serving.api.Parameters.field;
 import static tipfleet.serving.api.Parameters.number;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package tipfleet.serving.api;
 
-import java.util.List;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** The HTTP statuses that the query port sends, with their status lines encoded once. */
 public enum Status {

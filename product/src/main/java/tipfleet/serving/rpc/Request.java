@@ -1,6 +1,5 @@
 package tipfleet.serving.rpc;
 
-import tools.jackson.core.exc.StreamConstraintsException;
 import static tipfleet.serving.rpc.RpcException.Code.INVALID_REQUEST;
 import static tipfleet.serving.rpc.RpcException.Code.PARSE_ERROR;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;

@@ -51,7 +51,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    /** For a client that neither sends nor takes anything, and for a subscription that is refused again and again. */
+    /** For a client that is silent or leaves an answer unread, and for a subscription that is refused again and again. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final Channel channel;
@@ -62,6 +62,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private int queuedMessages;
     private boolean busy;
     private boolean closing;
+    private boolean sending;
+    private long sentNanos;
     private long heardNanos = System.nanoTime();
     private long pingedNanos = heardNanos;
 
@@ -98,7 +100,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - heardNanos > PATIENCE_NANOS) {
+        if (nowNanos - heardNanos > PATIENCE_NANOS || (sending && nowNanos - sentNanos > PATIENCE_NANOS)) {
             channel.close();
         } else if (event == Upgrade.Event.DRAINING) {
             enqueue(() -> close(WebSocketCloseStatus.SERVICE_RESTART, "this server is stopping"));
@@ -197,11 +199,14 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     /** Sends each line as a message, and goes on when the socket has taken them. The bytes must not change. */
     private void send(ByteBuffer lines) {
-        int size = lines.remaining();
+        // A small send takes no shared room, so that those who leave large ones unread cannot cut off the rest.
+        int size = lines.remaining() > Recipient.PIECE_BYTES ? lines.remaining() : 0;
         if (closing || !unsentBytes.tryAcquire(size)) {
             close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many answers are waiting for their clients");
             return;
         }
+        sending = true;
+        sentNanos = System.nanoTime();
         ChannelFuture sent = channel.newSucceededFuture();
         for (ByteBuf rest = Unpooled.wrappedBuffer(lines);
                 rest.isReadable();
@@ -212,6 +217,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         }
         channel.flush();
         sent.addListener(_ -> {
+            sending = false;
             unsentBytes.release(size);
             done();
         });

@@ -197,7 +197,8 @@ class RoutesTest {
     void aCursorOfTheFirstReleaseNamesNoListAndIsRefused() throws IOException {
         String cursor = "AQAAAAAAAADAT24U674Ds6Tbt7DTvhXgUJhF253DG-9dhxTF9sreV_4AAAAAkbz2";
 
-        assertThat(replica.get("/v1/accounts/" + BOB + "/transactions?cursor=" + cursor).at("/error/message"))
+        assertThat(replica.get("/v1/accounts/" + BOB + "/transactions?cursor=" + cursor)
+                        .at("/error/message"))
                 .endsWith("start again from the first page");
     }
 
