@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.ingest.follow.CatchUp.Stride;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
@@ -37,14 +38,10 @@ class CatchUpBenchmark {
     void catchUp() throws Exception {
         Path state = writeState();
         SyntheticNode chain = new SyntheticNode(BLOCKS, root(state));
-        try (ScriptedServer node = new ScriptedServer(chain::answer);
+        try (ScriptedServer node = serve(chain);
                 LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1));
                 NodeClient replica =
                         new NodeClient(fleet.node("replica-0").url().resolve("/rpc"), 1)) {
-            node.status = () -> {
-                LockSupport.parkNanos(ROUND_TRIP.toNanos());
-                return 200;
-            };
             long startNanos = System.nanoTime();
             try (Child follower = Programs.follower(fleet, node.url(), "--state", state.toString())) {
                 long firstNanos = awaitHeight(replica, 0);
@@ -63,6 +60,34 @@ class CatchUpBenchmark {
                     .ints(Math.min(ACCOUNTS, 2_000), 0, Math.max(ACCOUNTS, 1))
                     .forEach(index -> assertBalance(replica, holder(index), SyntheticNode.FUNDS + index));
         }
+    }
+
+    /** The follower's share of the work: reading and checking, with no fleet. */
+    @Test
+    void readOnly() throws Exception {
+        try (ScriptedServer node = serve(new SyntheticNode(BLOCKS, new Hash(0, 0, 0, 0)));
+                NodeClient client = new NodeClient(node.url(), 100)) {
+            EthereumNode headers = new EthereumNode(client);
+            long startNanos = System.nanoTime();
+            int read = 0;
+            try (CatchUp ahead = new CatchUp(
+                    headers, new BranchReader(client, 1337, ChainRules.ETHEREUM), headers.header(0), BLOCKS)) {
+                for (Stride stride = ahead.next(); stride != null; stride = ahead.next()) {
+                    read += stride.blocks().size();
+                }
+            }
+            assertThat(read).isEqualTo(BLOCKS);
+            System.out.printf("read %.0f blocks a second%n", BLOCKS * 1e9 / (System.nanoTime() - startNanos));
+        }
+    }
+
+    private static ScriptedServer serve(SyntheticNode chain) throws IOException {
+        ScriptedServer node = new ScriptedServer(chain::answer);
+        node.status = () -> {
+            LockSupport.parkNanos(ROUND_TRIP.toNanos());
+            return 200;
+        };
+        return node;
     }
 
     private Path writeState() throws IOException {

@@ -109,7 +109,7 @@ final class SettleLoop implements AutoCloseable {
         if (index < 0 || index >= entries.size()) {
             return false;
         }
-        store.settle(entries.get((int) index));
+        store.settle(entries.subList((int) index, entries.size()));
         return true;
     }
 }

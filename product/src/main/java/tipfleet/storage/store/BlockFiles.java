@@ -158,6 +158,10 @@ final class BlockFiles implements AutoCloseable {
         Files.deleteIfExists(folder.marker(block));
     }
 
+    Path folderOf(BlockInfo block) {
+        return folder.blockFolder(block.hash());
+    }
+
     /** Durably puts a verified file in place, over any older copy. */
     void install(BlockInfo block, Path verified) throws IOException {
         DurableFiles.createDirectories(folder.blockFolder(block.hash()));

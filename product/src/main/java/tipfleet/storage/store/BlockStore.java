@@ -264,8 +264,13 @@ public final class BlockStore implements AutoCloseable {
      * abandoned one that has not is listed as damaged in the {@link #inventory}, since its holders may all be away.
      */
     public void settle(Settled entry) throws IOException {
+        settle(List.of(entry));
+    }
+
+    /** The same for consecutive entries, with one sync. */
+    public void settle(List<Settled> entries) throws IOException {
         try {
-            settler.settle(entry);
+            settler.settle(entries);
         } catch (IOException e) {
             throw DiskFullException.classify(e);
         }

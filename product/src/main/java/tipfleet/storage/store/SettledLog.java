@@ -66,19 +66,21 @@ final class SettledLog {
         return List.copyOf(kept);
     }
 
-    /** Durably adds an entry after those that are not sealed. */
-    void append(List<Settled> unsealed, Settled entry) throws IOException {
+    /** Durably adds entries after those that are not sealed. */
+    void append(List<Settled> unsealed, List<Settled> entries) throws IOException {
         if (!sound) {
             rewrite(unsealed);
         }
         sound = false;
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
-            for (ByteBuffer record = ByteBuffer.wrap(SettledRecord.encode(entry)); record.hasRemaining(); ) {
-                file.write(record);
+            ByteBuffer bytes = ByteBuffer.allocate(entries.size() * SettledRecord.BYTES);
+            entries.forEach(entry -> bytes.put(SettledRecord.encode(entry)));
+            for (bytes.flip(); bytes.hasRemaining(); ) {
+                file.write(bytes);
             }
             file.force(false);
         }
-        records++;
+        records += entries.size();
         sound = true;
     }
 

@@ -30,8 +30,8 @@ final class Settler {
     private final RetiredBlocks retired;
     private final WindowKeeper keeper;
 
-    /** The entry that is being written to the log. Its block must not be discarded. */
-    private volatile @Nullable Settled logging;
+    /** The entries that are being written to the log. Their blocks must not be discarded. */
+    private volatile List<Settled> logging = List.of();
 
     Settler(StoreFolder folder, SealedFile sealed, BlockFiles files, RetiredBlocks retired, DiskBudget budget)
             throws IOException {
@@ -54,22 +54,28 @@ final class Settler {
         return keeper;
     }
 
-    /** Does nothing if a catalog has taken the store past the entry meanwhile. */
-    synchronized void settle(Settled entry) throws IOException {
+    /** Settles consecutive entries with one sync. It passes over any that a catalog has taken the store past meanwhile. */
+    synchronized void settle(List<Settled> offered) throws IOException {
         Window window = keeper.window();
-        if (entry.sequence() < window.catalog().settledCount()) {
+        List<Settled> entries = offered.stream()
+                .filter(entry -> entry.sequence() >= window.catalog().settledCount())
+                .toList();
+        if (entries.isEmpty()) {
             return;
         }
-        requireNext(entry, window);
-        logging = entry;
-        log.append(window.settled(), entry);
-        keeper.settle(entry);
-        logging = null;
+        BlockInfo top = window.lastFinal();
+        for (int i = 0; i < entries.size(); i++) {
+            requireNext(entries.get(i), window.settledCount() + i, top, window);
+            top = entries.get(i).abandoned() ? top : entries.get(i).block();
+        }
+        logging = entries;
+        log.append(window.settled(), entries);
+        keeper.settle(entries);
+        logging = List.of();
     }
 
     boolean mayBeLogged(BlockInfo block) {
-        Settled entry = logging;
-        return entry != null && entry.block().equals(block);
+        return logging.stream().anyMatch(entry -> entry.block().equals(block));
     }
 
     /** Loads one index that the window lacks. Returns false if none is left, or none can be loaded yet. */
@@ -140,13 +146,11 @@ final class Settler {
         }
     }
 
-    private static void requireNext(Settled entry, Window window) {
-        if (entry.sequence() != window.settledCount()) {
-            throw new IllegalArgumentException(
-                    "entry " + entry.sequence() + " cannot follow " + window.settledCount() + " entries");
+    private static void requireNext(Settled entry, long count, @Nullable BlockInfo top, Window window) {
+        if (entry.sequence() != count) {
+            throw new IllegalArgumentException("entry " + entry.sequence() + " cannot follow " + count + " entries");
         }
         BlockInfo block = entry.block();
-        BlockInfo top = window.lastFinal();
         IndexedBlock stored = window.unsettled().get(block.hash());
         if (entry.abandoned()) {
             return;

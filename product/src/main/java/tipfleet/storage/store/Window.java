@@ -54,16 +54,21 @@ record Window(
         return new Window(origin, catalog, settled, plus(indexed, block), unsettled);
     }
 
-    Window withSettled(Settled entry) {
-        IndexedBlock block = unsettled.get(entry.block().hash());
-        Window longer = new Window(
+    Window withSettled(List<Settled> entries) {
+        Map<Hash, IndexedBlock> more = new HashMap<>(indexed);
+        Map<Hash, IndexedBlock> fewer = new HashMap<>(unsettled);
+        for (Settled entry : entries) {
+            IndexedBlock block = fewer.remove(entry.block().hash());
+            if (block != null && !entry.abandoned()) {
+                more.put(entry.block().hash(), block);
+            }
+        }
+        return new Window(
                 origin,
                 catalog,
-                Stream.concat(settled.stream(), Stream.of(entry)).toList(),
-                indexed,
-                unsettled);
-        return (block == null || entry.abandoned() ? longer : longer.withIndexed(block))
-                .withoutUnsettled(entry.block().hash());
+                Stream.concat(settled.stream(), entries.stream()).toList(),
+                more,
+                fewer);
     }
 
     Window withCatalog(Catalog newer) {

@@ -6,6 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -16,8 +20,8 @@ import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.run.Catalog;
 
 /**
- * Keeps the {@link Window} in step with the files on disk. Changes take this object's lock, so adding, settling and
- * discarding the same block cannot interleave; reads take none.
+ * Keeps the {@link Window} in step with the files on disk. Adding, settling and discarding the same block cannot
+ * interleave, and reads take no lock. Blocks in different folders are added side by side, so that their syncs overlap.
  */
 final class WindowKeeper implements AutoCloseable {
     /** The usual size of a block is the mean of so many of the newest. */
@@ -28,6 +32,11 @@ final class WindowKeeper implements AutoCloseable {
 
     /** Guards only the swap of {@link #window}, so that it is never held across I/O. */
     private final Object swap = new Object();
+
+    /** Adding shares it, and takes the lock of the block's folder too. Every other change has it alone. */
+    private final ReadWriteLock changes = new ReentrantReadWriteLock();
+
+    private final Map<Path, Object> folderLocks = new ConcurrentHashMap<>();
 
     private volatile Window window;
     private volatile long bytes;
@@ -57,7 +66,15 @@ final class WindowKeeper implements AutoCloseable {
     }
 
     /** Durably stores a verified file. */
-    synchronized void add(BlockInfo block, Path verified) throws IOException {
+    void add(BlockInfo block, Path verified) throws IOException {
+        holding(changes.readLock(), () -> {
+            synchronized (folderLocks.computeIfAbsent(files.folderOf(block), _ -> new Object())) {
+                install(block, verified);
+            }
+        });
+    }
+
+    private void install(BlockInfo block, Path verified) throws IOException {
         Settled settled = window.entry(block.hash());
         if (settled != null && !settled.block().equals(block)) {
             throw new IllegalArgumentException("block " + block + " is settled with other content");
@@ -75,7 +92,11 @@ final class WindowKeeper implements AutoCloseable {
     }
 
     /** Deletes an unsettled block, if that is still allowed once the lock is held. */
-    synchronized void discard(Hash hash, Predicate<BlockInfo> allowed) throws IOException {
+    void discard(Hash hash, Predicate<BlockInfo> allowed) throws IOException {
+        holding(changes.writeLock(), () -> delete(hash, allowed));
+    }
+
+    private void delete(Hash hash, Predicate<BlockInfo> allowed) throws IOException {
         IndexedBlock block = window.unsettled().get(hash);
         if (block != null && allowed.test(block.info())) {
             change(now -> now.withoutUnsettled(hash));
@@ -85,16 +106,22 @@ final class WindowKeeper implements AutoCloseable {
     }
 
     /** Forgets a second copy of a sealed block, whose file the cache has. */
-    synchronized void unmark(BlockInfo block) throws IOException {
-        change(now -> now.withoutUnsettled(block.hash()));
-        files.unmark(block);
+    void unmark(BlockInfo block) throws IOException {
+        holding(changes.writeLock(), () -> {
+            change(now -> now.withoutUnsettled(block.hash()));
+            files.unmark(block);
+        });
     }
 
-    /** Applies an entry that is in the log. If its file is not here, that is listed as damaged until it is added. */
-    synchronized void settle(Settled entry) throws IOException {
-        discardOther(entry.block());
-        files.expect(entry.block());
-        change(now -> now.withSettled(entry));
+    /** Applies entries that are in the log. A file that is not here is listed as damaged until it is added. */
+    void settle(List<Settled> entries) throws IOException {
+        holding(changes.writeLock(), () -> {
+            for (Settled entry : entries) {
+                discardOther(entry.block());
+                files.expect(entry.block());
+            }
+            change(now -> now.withSettled(entries));
+        });
     }
 
     /** Loads the index of a settled block. */
@@ -104,8 +131,8 @@ final class WindowKeeper implements AutoCloseable {
         }
     }
 
-    synchronized void adopt(Catalog catalog) {
-        change(now -> now.withCatalog(catalog));
+    void adopt(Catalog catalog) throws IOException {
+        holding(changes.writeLock(), () -> change(now -> now.withCatalog(catalog)));
     }
 
     @Override
@@ -113,8 +140,21 @@ final class WindowKeeper implements AutoCloseable {
         change(now -> new Window(now.origin(), now.catalog(), now.settled(), Map.of(), Map.of()));
     }
 
+    private interface FileChange {
+        void run() throws IOException;
+    }
+
+    private static void holding(Lock lock, FileChange change) throws IOException {
+        lock.lock();
+        try {
+            change.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
     private void discardOther(BlockInfo block) throws IOException {
-        discard(block.hash(), stored -> !stored.equals(block));
+        delete(block.hash(), stored -> !stored.equals(block));
     }
 
     /** The caller must have a reference to any block that the change brings in. */
