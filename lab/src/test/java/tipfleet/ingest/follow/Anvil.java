@@ -73,8 +73,8 @@ final class Anvil implements AutoCloseable {
 
     Anvil(Path folder, String... options) throws IOException {
         int port = FreePorts.findRange(1);
-        List<String> command = new ArrayList<>(
-                List.of(Programs.anvil().toString(), "--no-mining", "--silent", "--port", Integer.toString(port)));
+        List<String> command = new ArrayList<>(List.of(
+                EthereumPrograms.anvil().toString(), "--no-mining", "--silent", "--port", Integer.toString(port)));
         command.addAll(List.of("--cache-path", folder.resolve("anvil-" + port).toString()));
         command.addAll(List.of(options));
         child = Child.start(folder, new ProcessBuilder(command));
@@ -147,7 +147,7 @@ final class Anvil implements AutoCloseable {
 
     /** Mines what was sent. A time of its own gives each block a hash of its own. */
     synchronized void mine() {
-        time = Math.max(time, Fields.number(call("eth_getBlockByNumber", "latest", false), "timestamp") + 1);
+        time = Math.max(time, ReplyFields.number(call("eth_getBlockByNumber", "latest", false), "timestamp") + 1);
         call("evm_mine", time++);
     }
 
@@ -155,7 +155,7 @@ final class Anvil implements AutoCloseable {
         return Quantity.parseLong(call("eth_blockNumber").stringValue());
     }
 
-    String headHash() {
+    synchronized String headHash() {
         return call("eth_getBlockByNumber", "latest", false).get("hash").stringValue();
     }
 

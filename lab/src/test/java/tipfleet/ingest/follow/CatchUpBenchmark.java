@@ -43,7 +43,7 @@ class CatchUpBenchmark {
                 NodeClient replica =
                         new NodeClient(fleet.node("replica-0").url().resolve("/rpc"), 1)) {
             long startNanos = System.nanoTime();
-            try (Child follower = Programs.follower(fleet, node.url(), "--state", state.toString())) {
+            try (Child follower = EthereumPrograms.follower(fleet, node.url(), "--state", state.toString())) {
                 long firstNanos = awaitHeight(replica, 0);
                 double seconds = (awaitHeight(replica, BLOCKS) - firstNanos) / 1e9;
                 System.out.printf(

@@ -139,6 +139,23 @@ class FollowerFailoverIT {
     }
 
     @Test
+    void aLongGapIsClosedInStridesThoughTheNodeForksMeanwhile() throws Exception {
+        anvil.mine(90, random);
+        AtomicInteger traces = new AtomicInteger();
+        first.script = (method, params) -> {
+            if (method.equals("debug_traceBlockByHash") && traces.incrementAndGet() == 40) {
+                anvil.fork(5, 6, random);
+            }
+            return anvil.answer(method, params);
+        };
+
+        follow(first.url());
+        await().atMost(Child.PATIENCE).until(() -> traces.get() > 40);
+
+        answers.assertCatchesUp();
+    }
+
+    @Test
     void twoFollowersShareAFleetThroughForksAndEitherMayDie() throws Exception {
         Child one = follow(first.url());
         Child other = follow(second.url());
@@ -195,9 +212,14 @@ class FollowerFailoverIT {
 
         anvil.call("anvil_reorg", 20, List.of());
 
-        await().atMost(Child.PATIENCE).until(() -> status().contains("forks below the final height"));
+        await().atMost(Child.PATIENCE).until(() -> alarms().contains("forks below the final height"));
         await().atMost(Child.PATIENCE).until(() -> follower.output().contains("serves a dead branch"));
         assertThat(feed.ledger().head().hash()).hasToString(served);
+        await().atMost(Child.PATIENCE)
+                .until(() -> get(answers.url().resolve("/v1/tip"))
+                        .headers()
+                        .firstValue("Ledger-Lost")
+                        .isPresent());
         follower.close();
         Child restarted = follow(first.url());
         await().atMost(Child.PATIENCE).until(() -> restarted.output().contains("serves a dead branch"));
@@ -210,10 +232,10 @@ class FollowerFailoverIT {
                 .until(() -> get(monitor.resolve("/health/ready")).statusCode() == status);
     }
 
-    private String status() throws Exception {
-        try (Child status = Programs.status(fleet)) {
-            status.process().waitFor();
-            return status.output();
+    /** What `tipfleet status` prints, if it fails. */
+    private String alarms() throws Exception {
+        try (Child status = EthereumPrograms.status(fleet)) {
+            return status.process().waitFor() == 0 ? "" : status.output();
         }
     }
 
@@ -229,6 +251,6 @@ class FollowerFailoverIT {
     }
 
     private Child follow(Object nodes, String... options) throws IOException {
-        return own.add(Programs.follower(fleet, nodes, options));
+        return own.add(EthereumPrograms.follower(fleet, nodes, options));
     }
 }

@@ -128,7 +128,7 @@ class FollowerIT {
                             result.get("number").stringValue());
                     heights.put(
                             result.get("parentHash").stringValue(),
-                            Quantity.format(Fields.number(result, "number") - 1));
+                            Quantity.format(ReplyFields.number(result, "number") - 1));
                 }
                 return result;
             };
@@ -160,7 +160,7 @@ class FollowerIT {
             proxy.script = wrong.getKey()::answer;
             await().atMost(Child.PATIENCE).until(() -> follower.output().contains(wrong.getValue()));
         }
-        assertThat(closeLater(Programs.follower(fleet, otherId.url)).awaitExit(2))
+        assertThat(closeLater(EthereumPrograms.follower(fleet, otherId.url)).awaitExit(2))
                 .contains("is on chain 7");
         assertThat(feed.ledger().head().hash()).isEqualTo(head);
 
@@ -263,7 +263,7 @@ class FollowerIT {
     }
 
     private Child follow(String... options) throws IOException {
-        return closeLater(Programs.follower(fleet, proxy.url(), options));
+        return closeLater(EthereumPrograms.follower(fleet, proxy.url(), options));
     }
 
     private <T extends AutoCloseable> T closeLater(T resource) {

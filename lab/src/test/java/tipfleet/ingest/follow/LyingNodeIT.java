@@ -193,7 +193,7 @@ class LyingNodeIT {
         List<Transaction> transactions = readHead().transactions();
 
         Address contract =
-                Fields.address(anvil.call("eth_getBlockReceipts", "latest").get(0), "contractAddress");
+                ReplyFields.address(anvil.call("eth_getBlockReceipts", "latest").get(0), "contractAddress");
         assertThat(transactions).map(Transaction::succeeded).containsExactly(true, false, true, true);
         assertThat(transactions)
                 .flatMap(Transaction::transfers)
@@ -306,7 +306,7 @@ class LyingNodeIT {
     }
 
     private BigInteger balance(Address address, String block) {
-        return Fields.quantityOf(anvil.call("eth_getBalance", address.toString(), block), "balance");
+        return ReplyFields.quantityOf(anvil.call("eth_getBalance", address.toString(), block), "balance");
     }
 
     private Block readHead() throws InterruptedException {

@@ -40,8 +40,8 @@ class PonderIT {
         try (Anvil anvil = new Anvil(folder);
                 LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
                         .with(Role.REPLICA, "--warm-up", "0s", "--drain-time", "0s"));
-                Child follower = Programs.follower(fleet, anvil.url);
-                Child gateway = Programs.gateway(fleet)) {
+                Child follower = EthereumPrograms.follower(fleet, anvil.url);
+                Child gateway = EthereumPrograms.gateway(fleet)) {
             URI url = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort());
             anvil.call("anvil_setCode", TOKEN, "0x" + Evm.logTransfers(1_500));
             mineBusy(anvil, 60);
@@ -51,7 +51,7 @@ class PonderIT {
             new FleetAnswers(url, anvil, new Random(1)).awaitTip();
 
             int port = FreePorts.findRange(1);
-            try (Child ponder = Programs.ponder(folder, url.resolve("/rpc"), port)) {
+            try (Child ponder = EthereumPrograms.ponder(folder, url.resolve("/rpc"), port)) {
                 awaitSameTotals(anvil, ponder, port);
                 for (int depth : new int[] {1, 3, 6}) {
                     mineBusy(anvil, depth);
@@ -77,7 +77,7 @@ class PonderIT {
         Map<String, Long> expected = new HashMap<>();
         for (JsonNode log : anvil.call("eth_getLogs", Map.of("fromBlock", "0x0", "address", TOKEN))) {
             expected.merge(
-                    "0x" + log.at("/topics/2").stringValue().substring(26), Fields.number(log, "data"), Long::sum);
+                    "0x" + log.at("/topics/2").stringValue().substring(26), ReplyFields.number(log, "data"), Long::sum);
         }
         await().atMost(Child.PATIENCE.multipliedBy(3))
                 .pollInterval(Duration.ofMillis(300))

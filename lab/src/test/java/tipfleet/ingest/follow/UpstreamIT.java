@@ -77,7 +77,7 @@ class UpstreamIT {
         LocalFleet fleet = running.add(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
                 .with(Role.REPLICA, "--warm-up", "0s", "--drain-time", "0s")
                 .withGateway("--upstream", upstream.url().toString())));
-        running.add(Programs.follower(fleet, followed.url()));
+        running.add(EthereumPrograms.follower(fleet, followed.url()));
         URI gateway = fleet.nodes(Role.GATEWAY).getFirst().url();
         rpc = gateway.resolve("/rpc");
         answers = new FleetAnswers(gateway, anvil, new Random(1));
@@ -99,7 +99,7 @@ class UpstreamIT {
 
     @Test
     void viemAndEthersPayReadATokenAndNoticeARepricedPayment() throws Exception {
-        String program = Programs.WALLETS.resolve("target/upstream.js").toString();
+        String program = EthereumPrograms.WALLETS.resolve("target/upstream.js").toString();
 
         try (Child wallets =
                 Child.start(folder, new ProcessBuilder("node", program, anvil.url.toString(), rpc.toString()))) {
@@ -120,9 +120,9 @@ class UpstreamIT {
 
         assertThat(after).isEqualTo(before);
         assertThat(after.block().orElseThrow()).startsWith(height + ":");
-        BigInteger balance = Fields.quantity(after.json().get(0), "result");
-        assertThat(Fields.quantity(after.json().get(1), "result")).isEqualTo(balance);
-        assertThat(Fields.quantity(after.json().get(2), "result")).isEqualTo(balance.subtract(BigInteger.ONE));
+        BigInteger balance = ReplyFields.quantity(after.json().get(0), "result");
+        assertThat(ReplyFields.quantity(after.json().get(1), "result")).isEqualTo(balance);
+        assertThat(ReplyFields.quantity(after.json().get(2), "result")).isEqualTo(balance.subtract(BigInteger.ONE));
         assertThat(post(call(READER, "{'blockHash':'" + anvil.headHash() + "'}"))
                         .text())
                 .contains("not on the tip's chain");

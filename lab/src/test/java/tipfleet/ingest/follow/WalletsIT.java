@@ -30,14 +30,15 @@ class WalletsIT {
     void noPaymentVanishesUnlessItsBlockWasAbandoned(String front) throws Exception {
         try (Anvil anvil = new Anvil(folder);
                 LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1));
-                Child follower = Programs.follower(fleet, anvil.url);
-                Child balancer = front.equals("gateway") ? Programs.gateway(fleet) : Haproxy.start(fleet, folder)) {
+                Child follower = EthereumPrograms.follower(fleet, anvil.url);
+                Child balancer =
+                        front.equals("gateway") ? EthereumPrograms.gateway(fleet) : Haproxy.start(fleet, folder)) {
             URI rpc = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort() + "/rpc");
             List<LocalNode> replicas = fleet.nodes(Role.REPLICA);
             replicas.forEach(replica -> awaitAnswer(replica.url().resolve("/rpc")));
             awaitAnswer(rpc);
 
-            String program = Programs.WALLETS.resolve("target/main.js").toString();
+            String program = EthereumPrograms.WALLETS.resolve("target/main.js").toString();
             try (Child wallets =
                     Child.start(folder, new ProcessBuilder("node", program, anvil.url.toString(), rpc.toString()))) {
                 await().atMost(Child.PATIENCE)

@@ -28,7 +28,7 @@ final class AnvilState {
             throw new SetupException("this anvil is a fork of another node and knows only the accounts that it has"
                     + " used, so the others would read as zero. Follow that node itself");
         }
-        byte[] compressed = Fields.parse(client.call("anvil_dumpState"), "state dump", Hex::parse);
+        byte[] compressed = ReplyFields.parse(client.call("anvil_dumpState"), "state dump", Hex::parse);
         List<Address> addresses = new ArrayList<>();
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
             StateFile.read(in, entry -> addresses.add(entry.account().address()));

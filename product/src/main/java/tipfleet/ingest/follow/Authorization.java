@@ -26,16 +26,16 @@ record Authorization(Address authority, BigInteger nonce) {
 
     /** Empty if nobody can have signed it. The chain skips such an entry, and so its transaction is still valid. */
     static Optional<Authorization> of(JsonNode json) {
-        BigInteger nonce = Fields.quantity(json, "nonce");
+        BigInteger nonce = ReplyFields.quantity(json, "nonce");
         byte[] message = Rlp.list(
-                Rlp.number(Fields.quantity(json, "chainId")),
-                Rlp.bytes(Fields.bytes(json, "address")),
+                Rlp.number(ReplyFields.quantity(json, "chainId")),
+                Rlp.bytes(ReplyFields.bytes(json, "address")),
                 Rlp.number(nonce));
         return signer(
                         new BigInteger(1, Keccak.hash(Arrays.prepend(message, MAGIC))),
-                        Fields.quantity(json, "yParity"),
-                        Fields.quantity(json, "r"),
-                        Fields.quantity(json, "s"))
+                        ReplyFields.quantity(json, "yParity"),
+                        ReplyFields.quantity(json, "r"),
+                        ReplyFields.quantity(json, "s"))
                 .map(authority -> new Authorization(authority, nonce));
     }
 

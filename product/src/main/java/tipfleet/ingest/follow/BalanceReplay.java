@@ -45,8 +45,8 @@ final class BalanceReplay {
         }
         for (JsonNode withdrawal : block.withdrawals()) {
             replay.add(
-                    Fields.address(withdrawal, "address"),
-                    Fields.quantity(withdrawal, "amount").multiply(GWEI));
+                    ReplyFields.address(withdrawal, "address"),
+                    ReplyFields.quantity(withdrawal, "amount").multiply(GWEI));
         }
         if (block.header().isProofOfWork()) {
             replay.reward(block, reward);

@@ -41,7 +41,7 @@ record CallTrace(
         CallTrace trace =
                 new CallTrace(succeeded, new ArrayList<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
         if (succeeded) {
-            if (!Fields.address(topCall, "from").equals(transaction.from())) {
+            if (!ReplyFields.address(topCall, "from").equals(transaction.from())) {
                 throw new NodeException("the node gave two senders for transaction " + transaction.hash());
             }
             trace.involved.add(transaction.target());
@@ -60,16 +60,16 @@ record CallTrace(
         if (call.hasNonNull("error")) {
             return;
         }
-        switch (Fields.parse(call.path("type"), "call type", text -> text)) {
+        switch (ReplyFields.parse(call.path("type"), "call type", text -> text)) {
             case "CALL" -> pay(payment(call));
             case "CREATE", "CREATE2" -> {
-                created.add(Fields.address(call, "to"));
+                created.add(ReplyFields.address(call, "to"));
                 pay(payment(call));
             }
             case "SELFDESTRUCT" -> {
                 // With no payment to echo, it names no heir.
                 if (call.hasNonNull("to") && !isEcho.test(payment(call))) {
-                    selfDestructed.add(Fields.address(call, "from"));
+                    selfDestructed.add(ReplyFields.address(call, "from"));
                     pay(payment(call));
                 }
             }
@@ -82,7 +82,9 @@ record CallTrace(
 
     private static Payment payment(JsonNode call) {
         return new Payment(
-                Fields.address(call, "from"), Fields.address(call, "to"), Fields.quantityOrZero(call, "value"));
+                ReplyFields.address(call, "from"),
+                ReplyFields.address(call, "to"),
+                ReplyFields.quantityOrZero(call, "value"));
     }
 
     private void pay(Payment payment) {

@@ -41,7 +41,7 @@ final class CheckedBlock {
         header = CheckedHeader.of(block);
         List<Hash> hashes = block.path("transactions")
                 .valueStream()
-                .map(json -> Fields.hash(json, "hash"))
+                .map(json -> ReplyFields.hash(json, "hash"))
                 .toList();
         requireOneEach(hashes, receipts, "receipts", "transactionHash");
         for (int i = 0; i < hashes.size(); i++) {
@@ -65,7 +65,7 @@ final class CheckedBlock {
         if (!withdrawals.isEmpty() || (rules == ChainRules.ETHEREUM && hasWithdrawals())) {
             require("withdrawalsRoot", TrieRoot.ofList(encodedWithdrawals()), "withdrawals");
         }
-        if (!Arrays.equals(bloom(), Fields.bytes(header.json(), "logsBloom"))) {
+        if (!Arrays.equals(bloom(), ReplyFields.bytes(header.json(), "logsBloom"))) {
             throw new NodeException("the logs of " + summary + " do not give its logsBloom");
         }
     }
@@ -73,11 +73,11 @@ final class CheckedBlock {
     /** What the ledger keeps of any block's header, unchecked. */
     static BlockHeader summary(JsonNode block) {
         return new BlockHeader(
-                Fields.number(block, "number"),
-                Fields.hash(block, "hash"),
-                Fields.hash(block, "parentHash"),
-                Fields.number(block, "timestamp"),
-                Fields.array(block.path("transactions"), "transactions").size());
+                ReplyFields.number(block, "number"),
+                ReplyFields.hash(block, "hash"),
+                ReplyFields.hash(block, "parentHash"),
+                ReplyFields.number(block, "timestamp"),
+                ReplyFields.array(block.path("transactions"), "transactions").size());
     }
 
     BlockHeader summary() {
@@ -178,15 +178,15 @@ final class CheckedBlock {
     }
 
     private void require(String field, Hash computed, String what) {
-        if (!computed.equals(Fields.hash(header.json(), field))) {
+        if (!computed.equals(ReplyFields.hash(header.json(), field))) {
             throw new NodeException("the node's " + what + " for " + summary + " do not give its " + field);
         }
     }
 
     private void requireOneEach(List<Hash> hashes, JsonNode list, String what, String hashField) {
-        List<Hash> named = Fields.array(list, what + " for " + summary)
+        List<Hash> named = ReplyFields.array(list, what + " for " + summary)
                 .valueStream()
-                .map(item -> Fields.hash(item, hashField))
+                .map(item -> ReplyFields.hash(item, hashField))
                 .toList();
         if (!named.equals(hashes)) {
             throw new NodeException("the node's " + what + " do not match the transactions of " + summary);

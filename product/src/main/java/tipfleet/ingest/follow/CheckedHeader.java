@@ -42,7 +42,7 @@ record CheckedHeader(Hash hash, Encoded encoded) {
             bytes("requestsHash"));
 
     static CheckedHeader of(JsonNode block) {
-        Hash hash = Fields.hash(block, "hash");
+        Hash hash = ReplyFields.hash(block, "hash");
         Encoded encoded = encode(block);
         if (!Hash.of(Keccak.hash(encoded.rlp())).equals(hash)) {
             throw new NodeException("the header of " + hash + " does not give that hash: the reply is damaged, or the"
@@ -61,19 +61,19 @@ record CheckedHeader(Hash hash, Encoded encoded) {
     }
 
     long height() {
-        return Fields.number(json(), "number");
+        return ReplyFields.number(json(), "number");
     }
 
     Address miner() {
-        return Fields.address(json(), "miner");
+        return ReplyFields.address(json(), "miner");
     }
 
     BigInteger baseFee() {
-        return Fields.quantityOrZero(json(), "baseFeePerGas");
+        return ReplyFields.quantityOrZero(json(), "baseFeePerGas");
     }
 
     boolean isProofOfWork() {
-        return Fields.quantity(json(), "difficulty").signum() != 0;
+        return ReplyFields.quantity(json(), "difficulty").signum() != 0;
     }
 
     /** Since Cancun, SELFDESTRUCT deletes only a contract that the same transaction created (EIP-6780). */

@@ -69,16 +69,16 @@ final class CheckedTransaction {
     }
 
     Hash hash() {
-        return Fields.hash(transaction, "hash");
+        return ReplyFields.hash(transaction, "hash");
     }
 
     Address from() {
-        return Fields.address(transaction, "from");
+        return ReplyFields.address(transaction, "from");
     }
 
     /** The recipient, or the contract that it creates. */
     Address target() {
-        return creates() ? Fields.address(receipt, "contractAddress") : Fields.address(transaction, "to");
+        return creates() ? ReplyFields.address(receipt, "contractAddress") : ReplyFields.address(transaction, "to");
     }
 
     boolean creates() {
@@ -86,12 +86,12 @@ final class CheckedTransaction {
     }
 
     BigInteger value() {
-        return Fields.quantity(transaction, "value");
+        return ReplyFields.quantity(transaction, "value");
     }
 
     /** What a deposit gives its sender, even if it fails. */
     BigInteger minted() {
-        return Fields.quantityOrZero(transaction, "mint");
+        return ReplyFields.quantityOrZero(transaction, "mint");
     }
 
     TransactionFee fee() {
@@ -100,7 +100,7 @@ final class CheckedTransaction {
 
     /** Whether it succeeded. Receipts from before the Byzantium fork do not say. */
     Optional<Boolean> status() {
-        return receipt.has("status") ? Optional.of(Fields.number(receipt, "status") == 1) : Optional.empty();
+        return receipt.has("status") ? Optional.of(ReplyFields.number(receipt, "status") == 1) : Optional.empty();
     }
 
     JsonNode logs() {
@@ -134,23 +134,23 @@ final class CheckedTransaction {
                 from(),
                 creates() ? null : target(),
                 Amount.of(value()),
-                Fields.parse(fee.total().toString(), "fee", Amount::new),
-                Fields.number(transaction, "nonce"),
+                ReplyFields.parse(fee.total().toString(), "fee", Amount::new),
+                ReplyFields.number(transaction, "nonce"),
                 succeeded,
-                Bytes.wrap(Fields.bytes(transaction, "input")),
+                Bytes.wrap(ReplyFields.bytes(transaction, "input")),
                 TransactionExtras.of(transaction, receipt).toBytes(),
                 transfers);
     }
 
     private long cumulativeGas() {
-        return Fields.number(receipt, "cumulativeGasUsed");
+        return ReplyFields.number(receipt, "cumulativeGasUsed");
     }
 
     private static TransactionType type(JsonNode json, ChainRules rules) {
-        long code = json.hasNonNull("type") ? Fields.number(json, "type") : 0;
+        long code = json.hasNonNull("type") ? ReplyFields.number(json, "type") : 0;
         return TransactionType.of(code)
                 .filter(rules::allows)
-                .orElseThrow(() -> new NodeException("transaction " + Fields.hash(json, "hash") + " has type "
+                .orElseThrow(() -> new NodeException("transaction " + ReplyFields.hash(json, "hash") + " has type "
                         + Quantity.format(code) + ", which the " + rules + " rules do not have"));
     }
 
@@ -183,29 +183,29 @@ final class CheckedTransaction {
     }
 
     private void completeTransaction(JsonNode json) {
-        Hash hash = Fields.hash(json, "hash");
+        Hash hash = ReplyFields.hash(json, "hash");
         // A development node that impersonates a sender signs nothing, and names the transaction as it likes.
         boolean impersonated =
-                transaction.has("r") && Fields.quantity(transaction, "r").signum() == 0;
+                transaction.has("r") && ReplyFields.quantity(transaction, "r").signum() == 0;
         if (!impersonated && !hash.equals(Hash.of(Keccak.hash(envelope)))) {
             throw new NodeException("the fields of transaction " + hash + " do not give that hash");
         }
         transaction
                 .put("hash", hash.toString())
                 .put("type", Quantity.format(type.code()))
-                .put("from", Fields.address(json, "from").toString())
+                .put("from", ReplyFields.address(json, "from").toString())
                 .put("gasPrice", Quantity.format(fee.gasPrice()));
         switch (type) {
             case LEGACY -> {
                 // EIP-155 folds the chain id into v, as twice the id plus 35 or 36.
-                BigInteger folded = Fields.quantity(transaction, "v").subtract(BigInteger.valueOf(35));
+                BigInteger folded = ReplyFields.quantity(transaction, "v").subtract(BigInteger.valueOf(35));
                 if (folded.signum() >= 0) {
                     transaction.put("chainId", Quantity.format(folded.shiftRight(1)));
                 }
             }
             case DEPOSIT ->
                 transaction
-                        .put("nonce", Quantity.format(Fields.quantityOrZero(json, "nonce")))
+                        .put("nonce", Quantity.format(ReplyFields.quantityOrZero(json, "nonce")))
                         .put("v", "0x0")
                         .put("r", "0x0")
                         .put("s", "0x0");
@@ -226,7 +226,8 @@ final class CheckedTransaction {
     }
 
     private Address createdContract() {
-        return Keccak.address(Rlp.list(Rlp.bytes(from().toBytes()), Rlp.number(Fields.quantity(transaction, "nonce"))));
+        return Keccak.address(
+                Rlp.list(Rlp.bytes(from().toBytes()), Rlp.number(ReplyFields.quantity(transaction, "nonce"))));
     }
 
     /** Each address and topic sets three of 2,048 bits (Yellow Paper, section 4.4.1). */

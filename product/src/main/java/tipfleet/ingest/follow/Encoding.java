@@ -18,12 +18,12 @@ interface Encoding {
     JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     Encoding NUMBER = (value, name) -> {
-        BigInteger number = Fields.quantityOf(value, name);
+        BigInteger number = ReplyFields.quantityOf(value, name);
         return new Encoded(NODES.stringNode(Quantity.format(number)), Rlp.number(number));
     };
 
     Encoding BYTES = (value, name) -> {
-        byte[] bytes = Fields.parse(value, name, Hex::parse);
+        byte[] bytes = ReplyFields.parse(value, name, Hex::parse);
         return new Encoded(NODES.stringNode(Hex.format(bytes)), Rlp.bytes(bytes));
     };
 
@@ -58,7 +58,7 @@ interface Encoding {
         return (value, name) -> {
             ArrayNode json = NODES.arrayNode();
             List<byte[]> items = new ArrayList<>();
-            for (JsonNode element : Fields.array(value, name)) {
+            for (JsonNode element : ReplyFields.array(value, name)) {
                 Encoded encoded = item.read(element, name);
                 json.add(encoded.json());
                 items.add(encoded.rlp());

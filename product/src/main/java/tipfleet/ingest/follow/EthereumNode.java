@@ -37,7 +37,7 @@ final class EthereumNode implements FleetTree.Headers {
         List<JsonNode> results =
                 client.batch(List.of(RpcCall.of("eth_chainId"), RpcCall.of("eth_getBlockByNumber", "latest", false)));
         return new Status(
-                Fields.parse(results.get(0), "chain id", Quantity::parseLong),
+                ReplyFields.parse(results.get(0), "chain id", Quantity::parseLong),
                 CheckedBlock.summary(present(results.get(1), "latest")));
     }
 
@@ -67,7 +67,7 @@ final class EthereumNode implements FleetTree.Headers {
     }
 
     Hash stateRoot(Hash block) throws InterruptedException {
-        return Fields.hash(CheckedHeader.of(block(block)).json(), "stateRoot");
+        return ReplyFields.hash(CheckedHeader.of(block(block)).json(), "stateRoot");
     }
 
     /** Some nodes turn a hash into a height and then read by height. Their answers hold only if it still stands. */
@@ -110,15 +110,15 @@ final class EthereumNode implements FleetTree.Headers {
                     question,
                     new Account(
                             question.address(),
-                            Amount.of(Fields.quantityOf(results.next(), "balance")),
-                            Fields.parse(results.next(), "nonce", Quantity::parseLong)));
+                            Amount.of(ReplyFields.quantityOf(results.next(), "balance")),
+                            ReplyFields.parse(results.next(), "nonce", Quantity::parseLong)));
         }
         return accounts;
     }
 
     /** Checks a reply to {@code eth_getBlockByHash}, and returns it. */
     static JsonNode requireBlock(Hash hash, JsonNode reply) {
-        if (!Fields.hash(present(reply, hash), "hash").equals(hash)) {
+        if (!ReplyFields.hash(present(reply, hash), "hash").equals(hash)) {
             throw new NodeException("the node gave another block for " + hash);
         }
         return reply;

@@ -43,7 +43,7 @@ final class FleetChain {
                 List<JsonNode> results = rpc.batch(
                         List.of(RpcCall.of("eth_chainId"), RpcCall.of("eth_getBlockByNumber", "earliest", false)));
                 return new Origin(
-                        Fields.parse(results.get(0), "chain id", Quantity::parseLong),
+                        ReplyFields.parse(results.get(0), "chain id", Quantity::parseLong),
                         CheckedBlock.summary(results.get(1)));
             } catch (NodeException e) {
                 problem = String.valueOf(e.getMessage());

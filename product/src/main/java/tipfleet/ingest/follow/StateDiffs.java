@@ -26,8 +26,8 @@ record StateDiffs(Map<Address, Long> nonces, Set<Address> nonceChanged) {
                 throw new NodeException("the node's prestateTracer gave no differences");
             }
             Stream.concat(pre.propertyNames().stream(), post.propertyNames().stream())
-                    .forEach(name ->
-                            all.add(Fields.parse(name, "address", Address::parse), pre.path(name), post.path(name)));
+                    .forEach(name -> all.add(
+                            ReplyFields.parse(name, "address", Address::parse), pre.path(name), post.path(name)));
         }
         return all;
     }
@@ -44,6 +44,6 @@ record StateDiffs(Map<Address, Long> nonces, Set<Address> nonceChanged) {
 
     private static long nonce(JsonNode account, long otherwise) {
         JsonNode nonce = account.path("nonce");
-        return nonce.isString() ? Fields.number(account, "nonce") : nonce.longValue(otherwise);
+        return nonce.isString() ? ReplyFields.number(account, "nonce") : nonce.longValue(otherwise);
     }
 }

@@ -46,20 +46,20 @@ record TransactionFee(BigInteger gasPrice, BigInteger total, BigInteger tip, Map
         }
         BigInteger gas = BigInteger.valueOf(gasUsed);
         BigInteger price = transaction.has("maxFeePerGas")
-                ? Fields.quantity(transaction, "maxFeePerGas")
-                        .min(baseFee.add(Fields.quantity(transaction, "maxPriorityFeePerGas")))
-                : Fields.quantity(transaction, "gasPrice");
+                ? ReplyFields.quantity(transaction, "maxFeePerGas")
+                        .min(baseFee.add(ReplyFields.quantity(transaction, "maxPriorityFeePerGas")))
+                : ReplyFields.quantity(transaction, "gasPrice");
         BigInteger total = gas.multiply(price);
         BigInteger tip = gas.multiply(price.subtract(baseFee).max(ZERO));
         if (type == TransactionType.BLOB) {
             long blobGas =
                     GAS_PER_BLOB * transaction.path("blobVersionedHashes").size();
-            total = total.add(Fields.quantity(receipt, "blobGasPrice").multiply(BigInteger.valueOf(blobGas)));
+            total = total.add(ReplyFields.quantity(receipt, "blobGasPrice").multiply(BigInteger.valueOf(blobGas)));
         }
         if (rules == ChainRules.ETHEREUM) {
             return new TransactionFee(price, total, tip, Map.of());
         }
-        BigInteger l1Fee = Fields.quantityOrZero(receipt, "l1Fee");
+        BigInteger l1Fee = ReplyFields.quantityOrZero(receipt, "l1Fee");
         BigInteger operatorFee = operatorFee(gas, receipt);
         return new TransactionFee(
                 price,
@@ -75,8 +75,8 @@ record TransactionFee(BigInteger gasPrice, BigInteger total, BigInteger tip, Map
 
     /** The Jovian upgrade changed the scalar's unit, and added {@code daFootprintGasScalar} to receipts. */
     private static BigInteger operatorFee(BigInteger gas, JsonNode receipt) {
-        BigInteger scaled = gas.multiply(Fields.quantityOrZero(receipt, "operatorFeeScalar"));
-        return Fields.quantityOrZero(receipt, "operatorFeeConstant")
+        BigInteger scaled = gas.multiply(ReplyFields.quantityOrZero(receipt, "operatorFeeScalar"));
+        return ReplyFields.quantityOrZero(receipt, "operatorFeeConstant")
                 .add(
                         receipt.hasNonNull("daFootprintGasScalar")
                                 ? scaled.multiply(BigInteger.valueOf(100))

@@ -34,10 +34,10 @@ final class Transfers {
         for (JsonNode log : transaction.logs()) {
             if (isTokenTransfer(log)) {
                 transfers.add(new Transfer(
-                        Fields.address(log, "address"),
+                        ReplyFields.address(log, "address"),
                         party(log, 1),
                         party(log, 2),
-                        Amount.of(new BigInteger(1, Fields.bytes(log, "data")))));
+                        Amount.of(new BigInteger(1, ReplyFields.bytes(log, "data")))));
             }
         }
         return transfers;

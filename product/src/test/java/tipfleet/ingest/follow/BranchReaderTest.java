@@ -122,7 +122,7 @@ class BranchReaderTest {
         byte[] encoded =
                 Rlp.list(seal(block), Rlp.list(Rlp.bytes(envelope())), Rlp.list(seal(uncle)), Rlp.list(WITHDRAWAL));
 
-        assertThat(Fields.number(BlockExtras.read(read(hash).ethereum()).header(), "size"))
+        assertThat(ReplyFields.number(BlockExtras.read(read(hash).ethereum()).header(), "size"))
                 .isEqualTo(encoded.length);
     }
 
@@ -235,7 +235,7 @@ class BranchReaderTest {
         byte[] envelope = envelope();
         transaction.put("hash", Hex.format(Keccak.hash(envelope)));
         receipt.set("transactionHash", transaction.path("hash"));
-        byte[] outcome = receipt.has("status") ? Rlp.number(1) : Rlp.bytes(Fields.bytes(receipt, "root"));
+        byte[] outcome = receipt.has("status") ? Rlp.number(1) : Rlp.bytes(ReplyFields.bytes(receipt, "root"));
         byte[] receiptEnvelope =
                 TransactionType.BLOB.envelope(Rlp.list(outcome, Rlp.number(10), Rlp.bytes(new byte[256]), Rlp.list()));
 
@@ -263,7 +263,7 @@ class BranchReaderTest {
                 .map(name -> numbers.contains(name)
                         ? Rlp.number(
                                 new BigInteger(header.get(name).stringValue().substring(2), 16))
-                        : Rlp.bytes(Fields.bytes(header, name)))
+                        : Rlp.bytes(ReplyFields.bytes(header, name)))
                 .toList());
         header.put("hash", Hex.format(Keccak.hash(rlp)));
         return rlp;

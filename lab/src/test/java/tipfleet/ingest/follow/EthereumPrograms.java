@@ -11,11 +11,11 @@ import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 
 /** The programs that these tests run. */
-final class Programs {
+final class EthereumPrograms {
     /** The npm project with the wallet test and anvil. */
     static final Path WALLETS = Path.of(System.getProperty("tipfleet.home", "."), "lab/src/test/wallets");
 
-    private Programs() {}
+    private EthereumPrograms() {}
 
     /** Starts {@code tipfleet follow} for a local fleet. */
     static Child follower(LocalFleet fleet, Object rpc, String... options) throws IOException {

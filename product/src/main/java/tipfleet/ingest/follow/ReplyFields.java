@@ -10,10 +10,10 @@ import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the values in a node's replies. One that is missing or malformed is a {@link NodeException} that names it. */
-final class Fields {
+final class ReplyFields {
     private static final Pattern LEADING_ZEROS = Pattern.compile("^0x0+(?=.)");
 
-    private Fields() {}
+    private ReplyFields() {}
 
     static Hash hash(JsonNode object, String name) {
         return parse(object.path(name), name, Hash::parse);
