@@ -170,7 +170,11 @@ final class Intake {
         BlockInfo info = block.info();
         boolean isNew = chain.known(info.hash()) == null && info.height() > ChainViews.finalHeight(chain);
         if (isNew && chain.successors().size() < MAX_BACKLOG_TO_PUSH) {
-            relay.push(info, block.chunks(), file);
+            relay.push(
+                    info,
+                    block.chunks(),
+                    file,
+                    RepeatedPayments.deltas(block, chain, rival -> spool.has(rival) ? spool.path(rival) : null));
         } else {
             relay.seed(info, block.chunks(), file);
         }

@@ -61,6 +61,11 @@ public final class EncodedTransaction {
         return bytes.slice();
     }
 
+    /** Where {@link #bytes} begin in the file. */
+    public int bytesPosition() {
+        return position + bytes.position();
+    }
+
     public Hash hash() {
         return Fields.getHash(bytes());
     }

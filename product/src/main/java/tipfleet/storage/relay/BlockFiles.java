@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import tipfleet.protocol.ledger.Hash;
 
-/** The block files that a node has stored. The relay calls this off its event loop, from several threads. */
+/** The block files that a node has stored. The relay calls this from several threads. On its event loop it only finds recent blocks. */
 public interface BlockFiles {
     /** The file of the block with that hash. It may be moved or deleted at any time afterwards. */
     Optional<Path> find(Hash block);

@@ -50,11 +50,11 @@ final class Children {
      *
      * @param bytes gives a new reference to the chunk for each child
      */
-    void push(Hash digest, int chunk, int length, Supplier<ReferenceCounted> bytes) {
+    void push(Hash digest, int chunk, Delivery delivery, int length, Supplier<ReferenceCounted> bytes) {
         subscriptions.forEach((child, subscription) -> {
             if ((subscription.stripes() >> chunk % Sources.STRIPES & 1) != 0 && !child.isBacklogged()) {
                 metrics.sentBytes.inc(length);
-                child.send(new Message.ChunkOut(digest, chunk, bytes.get(), true));
+                child.send(new Message.ChunkOut(digest, chunk, bytes.get(), delivery));
             }
         });
     }

@@ -1,6 +1,7 @@
 package tipfleet.storage.relay;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class Downloads implements Connection.Handler {
     private final SourceLinks links;
     private final StallWatch stallWatch = new StallWatch();
     private final Children children;
+    private final BlockFiles files;
     private final Pushes pushes;
     private final Parents parents = new Parents();
     private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom());
@@ -63,7 +65,9 @@ final class Downloads implements Connection.Handler {
             BiFunction<Endpoint, Consumer<Channel>, Dialer> dial,
             Uploads uploads,
             Children children,
+            BlockFiles files,
             RelayMetrics metrics) {
+        this.files = files;
         this.children = children;
         pushes = new Pushes(loop, children);
         children.onChange(loop.coalesced(REPORT_GAP, this::subscribe));
@@ -102,7 +106,12 @@ final class Downloads implements Connection.Handler {
                 return;
             }
             case Message.ChunkIn chunk
-            when chunk.pushed() -> {
+            when chunk.delivery() == Delivery.DELTA -> {
+                takeDelta(chunk);
+                return;
+            }
+            case Message.ChunkIn chunk
+            when chunk.delivery() == Delivery.PUSHED -> {
                 take(source, chunk);
                 return;
             }
@@ -313,12 +322,38 @@ final class Downloads implements Connection.Handler {
         if (toForward) {
             pushes.forward(chunk);
         }
-        if (download == null) {
-            pushes.hold(chunk);
-        } else {
-            store(download, chunk.chunk(), chunk.bytes());
-        }
+        keep(chunk);
         return true;
+    }
+
+    /** It goes on unchecked, since a replica below may have a base that this one lacks. */
+    private void takeDelta(Message.ChunkIn delta) {
+        metrics.receivedBytes.inc(delta.bytes().readableBytes());
+        ChunkDigests manifest = pushes.manifest(delta.digest());
+        if (manifest == null || !pushes.awaits(delta.digest(), delta.chunk())) {
+            return;
+        }
+        pushes.forward(delta);
+        ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(ChunkDigests.CHUNK_BYTES);
+        try {
+            if (Deltas.expand(delta.bytes().duplicate(), files, bytes)
+                    && manifest.matches(delta.chunk(), bytes.nioBuffer())) {
+                metrics.savedBytes.inc(
+                        Math.max(0, bytes.readableBytes() - delta.bytes().readableBytes()));
+                keep(new Message.ChunkIn(delta.digest(), delta.chunk(), bytes, Delivery.PUSHED));
+            }
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private void keep(Message.ChunkIn verified) {
+        Download download = downloads.get(verified.digest());
+        if (download == null) {
+            pushes.hold(verified);
+        } else {
+            store(download, verified.chunk(), verified.bytes());
+        }
     }
 
     private void store(Download download, int chunk, ByteBuf bytes) {

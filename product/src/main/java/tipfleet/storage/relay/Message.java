@@ -53,8 +53,8 @@ sealed interface Message {
     record Declined(Hash digest, int chunk) implements Message {}
 
     /** A chunk as it leaves: a {@link ByteBuf}, or a {@link FileRegion} that the kernel copies to the socket. */
-    record ChunkOut(Hash digest, int chunk, ReferenceCounted bytes, boolean pushed) implements Message {}
+    record ChunkOut(Hash digest, int chunk, ReferenceCounted bytes, Delivery delivery) implements Message {}
 
     /** A chunk as it arrives. The receiver releases the bytes. */
-    record ChunkIn(Hash digest, int chunk, ByteBuf bytes, boolean pushed) implements Message {}
+    record ChunkIn(Hash digest, int chunk, ByteBuf bytes, Delivery delivery) implements Message {}
 }

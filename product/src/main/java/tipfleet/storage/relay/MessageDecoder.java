@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
 import java.util.BitSet;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
@@ -36,15 +37,17 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
     static final int CHUNK = 8;
     static final int SUBSCRIBE = 9;
     static final int ANNOUNCE = 10;
-    static final int PUSHED_CHUNK = 11;
+
+    /** A chunk's frame gives its place in this list. */
+    static final List<Delivery> DELIVERIES = List.of(Delivery.REQUESTED, Delivery.PUSHED, Delivery.DELTA);
 
     /** Room for the manifest of a 4 GB file. */
     private static final int MAX_FRAME_BYTES = 1 << 20;
 
     static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-    /** The type, the digest and the number that come before a chunk's bytes. */
-    private static final int CHUNK_FIELDS_BYTES = 1 + Hash.BYTES + Integer.BYTES;
+    /** The type, the digest, the number and the delivery that come before a chunk's bytes. */
+    private static final int CHUNK_FIELDS_BYTES = 1 + Hash.BYTES + Integer.BYTES + 1;
 
     private final ByteBuf header =
             Unpooled.wrappedBuffer(new byte[HEADER_BYTES]).clear();
@@ -54,8 +57,7 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
 
     /** The check of the type and fields that are the buffer's readable bytes. */
     static int fieldsCheck(ByteBuf fields) {
-        int type = fields.getByte(fields.readerIndex());
-        boolean chunk = type == CHUNK || type == PUSHED_CHUNK;
+        boolean chunk = fields.getByte(fields.readerIndex()) == CHUNK;
         return check(
                 fields,
                 fields.readerIndex(),
@@ -133,11 +135,16 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
             case MANIFEST -> new Message.Manifest(ChunkDigests.parse(rest(in)));
             case HAVE -> new Message.Have(hash(in), BitSet.valueOf(rest(in)));
             case DECLINED -> new Message.Declined(hash(in), index(in));
-            case CHUNK, PUSHED_CHUNK ->
-                new Message.ChunkIn(
-                        hash(in), index(in), in.readRetainedSlice(in.readableBytes()), type == PUSHED_CHUNK);
+            case CHUNK -> chunk(in);
             default -> throw new CorruptedFrameException("unknown message type " + type);
         };
+    }
+
+    private static Message chunk(ByteBuf in) {
+        Hash digest = hash(in);
+        int chunk = index(in);
+        Delivery delivery = DELIVERIES.get(in.readByte());
+        return new Message.ChunkIn(digest, chunk, in.readRetainedSlice(in.readableBytes()), delivery);
     }
 
     private static Hash hash(ByteBuf in) {

@@ -47,8 +47,9 @@ final class MessageEncoder extends MessageToMessageEncoder<Message> {
             case Message.Declined declined ->
                 begin(frame, MessageDecoder.DECLINED, declined.digest()).writeInt(declined.chunk());
             case Message.ChunkOut chunk -> {
-                begin(frame, chunk.pushed() ? MessageDecoder.PUSHED_CHUNK : MessageDecoder.CHUNK, chunk.digest())
-                        .writeInt(chunk.chunk());
+                begin(frame, MessageDecoder.CHUNK, chunk.digest())
+                        .writeInt(chunk.chunk())
+                        .writeByte(MessageDecoder.DELIVERIES.indexOf(chunk.delivery()));
                 trailingBytes = chunk.bytes() instanceof FileRegion region
                         ? region.count()
                         : ((ByteBuf) chunk.bytes()).readableBytes();

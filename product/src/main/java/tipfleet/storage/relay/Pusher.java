@@ -1,5 +1,6 @@
 package tipfleet.storage.relay;
 
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,10 +24,15 @@ final class Pusher {
     /** Makes up for a stall or a collection at the feed itself, and is within a quota's usual period of 100 ms. */
     private static final long MAX_CREDIT_NANOS = Duration.ofMillis(40).toNanos();
 
+    /** A byte that a replica copies from its own disk costs it no packet, but is still hashed and written. */
+    private static final int COPIED_BYTES_PER_SENT_BYTE = 3;
+
+    private record Job(Share share, Deltas deltas) {}
+
     private final Loop loop;
     private final Children children;
     private final RelayMetrics metrics;
-    private final Queue<Share> queue = new ArrayDeque<>();
+    private final Queue<Job> queue = new ArrayDeque<>();
     private final Credit credit = new Credit(MAX_CREDIT_NANOS, Long.MAX_VALUE, System.nanoTime());
     private long fixedBytesPerSecond;
     private long bytesPerSecond;
@@ -43,10 +49,10 @@ final class Pusher {
         fixedBytesPerSecond = rate;
     }
 
-    void push(Share share) {
+    void push(Share share, Deltas deltas) {
         boolean idle = queue.isEmpty();
         share.file.retain();
-        queue.add(share);
+        queue.add(new Job(share, deltas));
         queuedBytes += share.file.sizeBytes();
         long usual = children.stalls().callsForPacing() ? PACED_BYTES_PER_SECOND : FULL_BYTES_PER_SECOND;
         long needed = queuedBytes * 1_000 / LONGEST_BACKLOG.toMillis();
@@ -61,7 +67,7 @@ final class Pusher {
     }
 
     void close() {
-        queue.forEach(share -> share.file.release());
+        queue.forEach(job -> job.share.file.release());
         queue.clear();
     }
 
@@ -72,16 +78,28 @@ final class Pusher {
                 loop.after(-credit.balanceNanos(nowNanos), this::sendDue);
                 return;
             }
-            Share share = queue.element();
+            Share share = queue.element().share;
             int chunk = nextChunk++;
             int length = share.file.length(chunk);
-            children.push(share.digest, chunk, length, () -> share.file.region(chunk));
-            credit.spend(length * 1_000_000_000L / bytesPerSecond, nowNanos);
+            credit.spend(send(queue.element(), chunk) * 1_000_000_000L / bytesPerSecond, nowNanos);
             queuedBytes -= length;
             if (nextChunk == share.manifest.count()) {
                 nextChunk = 0;
-                queue.remove().file.release();
+                queue.remove().share.file.release();
             }
         }
+    }
+
+    /** Returns what the chunk costs a replica, as a number of bytes sent whole. */
+    private int send(Job job, int chunk) {
+        Share share = job.share;
+        int length = share.file.length(chunk);
+        byte[] delta = job.deltas.find(chunk).orElse(null);
+        if (delta == null) {
+            children.push(share.digest, chunk, Delivery.PUSHED, length, () -> share.file.region(chunk));
+            return length;
+        }
+        children.push(share.digest, chunk, Delivery.DELTA, delta.length, () -> Unpooled.wrappedBuffer(delta));
+        return delta.length + (length - delta.length) / COPIED_BYTES_PER_SENT_BYTE;
     }
 }

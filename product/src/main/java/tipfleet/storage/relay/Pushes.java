@@ -74,15 +74,17 @@ final class Pushes {
         return push != null && !push.forwarded.get(chunk);
     }
 
-    /** Passes on a verified chunk that it {@link #awaits}. One that the mesh supplied mends the whole tree below. */
+    /** Passes on a verified chunk, or a delta, that it {@link #awaits}. One that the mesh supplied mends the whole tree below. */
     void forward(Message.ChunkIn chunk) {
         Push push = pushes.get(chunk.digest());
         if (push == null) {
             return;
         }
         push.forwarded.set(chunk.chunk());
-        children.push(chunk.digest(), chunk.chunk(), chunk.bytes().readableBytes(), chunk.bytes()::retainedDuplicate);
-        if (chunk.pushed()) {
+        Delivery onward = chunk.delivery() == Delivery.DELTA ? Delivery.DELTA : Delivery.PUSHED;
+        children.push(
+                chunk.digest(), chunk.chunk(), onward, chunk.bytes().readableBytes(), chunk.bytes()::retainedDuplicate);
+        if (chunk.delivery() != Delivery.REQUESTED) {
             heardNanos = System.nanoTime();
             push.progress.passed(chunk.chunk(), heardNanos);
             if (!push.begun) {

@@ -31,6 +31,7 @@ public final class Relay implements AutoCloseable {
                 (to, setup) -> network.dialInTheClear(eventLoop, to, Connection.SERVICE, setup),
                 uploads,
                 children,
+                files,
                 metrics);
         listener = network.listenInTheClear(eventLoop, port, Connection.SERVICE, uploads::accepted);
     }
@@ -72,10 +73,10 @@ public final class Relay implements AutoCloseable {
     }
 
     /** Pushes a new block down the trees. The caller vouches for the file and its digests, and may rename the file. */
-    public void push(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
+    public void push(BlockInfo block, ChunkDigests manifest, Path file, Deltas deltas) throws IOException {
         Share share = ShareOpener.openWhole(block.hash(), manifest, file);
         loop.execute(() -> {
-            pusher.push(share);
+            pusher.push(share, deltas);
             offer(share);
         });
     }

@@ -17,6 +17,7 @@ final class RelayMetrics {
     final Gauge pushRate;
     final Gauge stalled;
     final Counter requestedBytes;
+    final Counter savedBytes;
     final Histogram receiveSeconds;
     final Histogram syncSeconds;
 
@@ -30,6 +31,7 @@ final class RelayMetrics {
         fetches = gauge(registry, "fetches", "Block files being fetched.");
         requestedBytes =
                 counter(registry, "requested_bytes", "Those received bytes that were asked for, and not pushed.");
+        savedBytes = counter(registry, "saved_bytes", "Bytes that deltas spared this replica from receiving.");
         pushRate = gauge(registry, "push_bytes_per_second", "The pace at which a feed pushed its last block.");
         stalled = gauge(registry, "stalled", "1 if this machine has lately been stopped while it received a block.");
         receiveSeconds = histogram(registry, "receive_seconds", "From asking for a live block to its last chunk.");

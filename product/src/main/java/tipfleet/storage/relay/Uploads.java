@@ -212,7 +212,8 @@ final class Uploads implements Connection.Handler {
         int bytes = share.file.length(request.chunk());
         throttle.charge(bytes, System.nanoTime());
         metrics.sentBytes.inc(bytes);
-        sink.send(new Message.ChunkOut(share.digest, request.chunk(), share.file.region(request.chunk()), false));
+        sink.send(new Message.ChunkOut(
+                share.digest, request.chunk(), share.file.region(request.chunk()), Delivery.REQUESTED));
         share.offers.requested(sink);
         share.offers.announceTo(sink, chunks -> sink.send(new Message.Have(share.digest, chunks)));
         announceSoon.run();

@@ -6,6 +6,7 @@ import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -85,6 +86,25 @@ class PushTest {
     }
 
     @Test
+    void aReplicaThatLacksTheBaseOfTheDeltasForwardsThemAndAsksTheMeshItself() throws IOException {
+        List<Node> replicas = plantTrees(5, true);
+        TestBlock base = new TestBlock(TestBlock.of(2, 1).info(), BLOCK.content(), BLOCK.manifest());
+        for (Node node : replicas.subList(1, 5)) {
+            node.store(base);
+        }
+        feed.store(BLOCK);
+        List<Repeat> whole =
+                List.of(new Repeat(0, BLOCK.bytes().length, base.info().hash(), 0));
+
+        feed.relay.push(
+                BLOCK.info(), BLOCK.manifest(), feed.path(BLOCK), Deltas.of(ByteBuffer.wrap(BLOCK.bytes()), whole));
+
+        assertAllGet(replicas);
+        await().atMost(EVENTUALLY).until(() -> replicas.getLast().metric("saved_bytes") > 19 * CHUNK_BYTES);
+        assertThat(replicas.getFirst().metric("saved_bytes")).isZero();
+    }
+
+    @Test
     void aReplicaThatStoresNothingStillForwards() throws IOException {
         List<Node> replicas = plantTrees(5, false);
 
@@ -103,7 +123,7 @@ class PushTest {
             if (message.equals(new Message.Subscribe(EVERY_STRIPE, new StallCount(0, 2)))) {
                 sink.send(new Message.Announce(BLOCK.manifest()));
                 sink.send(new Message.ChunkOut(
-                        BLOCK.info().digest(), 3, Unpooled.wrappedBuffer(new byte[CHUNK_BYTES]), true));
+                        BLOCK.info().digest(), 3, Unpooled.wrappedBuffer(new byte[CHUNK_BYTES]), Delivery.PUSHED));
             }
         });
         child.relay.sources(Sources.NONE.withParents(List.of(new Sources.Parent(replica.peer, EVERY_STRIPE))));

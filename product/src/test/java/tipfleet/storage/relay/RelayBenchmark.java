@@ -76,7 +76,7 @@ final class RelayBenchmark {
         Duration cpuBefore = cpu();
         long startNanos = System.nanoTime();
         if (push) {
-            feed.relay.push(block.info(), block.manifest(), feed.path(block));
+            feed.relay.push(block.info(), block.manifest(), feed.path(block), Deltas.NONE);
         } else {
             feed.relay.seed(block.info(), block.manifest(), feed.path(block));
         }

@@ -143,7 +143,7 @@ final class TestFleet implements AutoCloseable {
 
         void push(TestBlock block) throws IOException {
             store(block);
-            relay.push(block.info, block.manifest, path(block));
+            relay.push(block.info, block.manifest, path(block), Deltas.NONE);
         }
 
         CompletableFuture<Void> fetch(TestBlock block) {

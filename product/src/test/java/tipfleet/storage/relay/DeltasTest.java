@@ -1,0 +1,94 @@
+package tipfleet.storage.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.ledger.Hash;
+
+class DeltasTest implements BlockFiles {
+    private static final Hash BASE = new Hash(1, 2, 3, 4);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final byte[] base = new byte[4 * CHUNK_BYTES];
+    private final byte[] file = new byte[3 * CHUNK_BYTES + 1000];
+    private Optional<Path> stored;
+    private Deltas deltas;
+
+    @BeforeEach
+    void repeatMostOfTheFirstThreeChunks(@TempDir Path directory) throws IOException {
+        random.nextBytes(base);
+        random.nextBytes(file);
+        stored = Optional.of(Files.write(directory.resolve("base"), base));
+        List<Repeat> repeats = new ArrayList<>();
+        for (int at = 0; at < 3 * CHUNK_BYTES - 600; at += random.nextInt(20)) {
+            // One of them is longer than a chunk.
+            int length = repeats.size() == 50 ? CHUNK_BYTES + 5_000 : random.nextInt(1, 600);
+            repeats.add(new Repeat(at, length, BASE, random.nextInt(base.length - length)));
+            System.arraycopy(base, repeats.getLast().atInBase(), file, at, length);
+            at += length;
+        }
+        deltas = Deltas.of(ByteBuffer.wrap(file), repeats);
+    }
+
+    @Test
+    void aDeltaIsShortAndGivesItsChunk() {
+        for (int chunk = 0; chunk < 3; chunk++) {
+            byte[] delta = deltas.find(chunk).orElseThrow();
+            assertThat(delta).hasSizeLessThan(CHUNK_BYTES / 10);
+            assertThat(expand(delta))
+                    .hasValue(Arrays.copyOfRange(file, chunk * CHUNK_BYTES, (chunk + 1) * CHUNK_BYTES));
+        }
+        assertThat(deltas.find(3)).isEmpty();
+    }
+
+    @Test
+    void withoutItsBaseItGivesNothing() {
+        stored = Optional.empty();
+
+        assertThat(expand(deltas.find(0).orElseThrow())).isEmpty();
+    }
+
+    @Test
+    void aDamagedDeltaGivesSomeBytesOrNoneAndNeverThrows() {
+        byte[] sound = deltas.find(2).orElseThrow();
+        int refused = 0;
+        for (int trial = 0; trial < 2_000; trial++) {
+            byte[] damaged = Arrays.copyOf(sound, trial % 2 == 0 ? sound.length : random.nextInt(1, sound.length));
+            damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+            refused += expand(damaged).isEmpty() ? 1 : 0;
+        }
+        assertThat(refused).isBetween(200, 1_900);
+    }
+
+    @Override
+    public Optional<Path> find(Hash block) {
+        return stored.filter(_ -> block.equals(BASE));
+    }
+
+    @Override
+    public void damaged(Hash block) {
+        throw new AssertionError("a delta says nothing about its base");
+    }
+
+    private Optional<byte[]> expand(byte[] delta) {
+        ByteBuf chunk = Unpooled.buffer(CHUNK_BYTES);
+        return Deltas.expand(Unpooled.wrappedBuffer(delta), this, chunk)
+                ? Optional.of(ByteBufUtil.getBytes(chunk))
+                : Optional.empty();
+    }
+}
