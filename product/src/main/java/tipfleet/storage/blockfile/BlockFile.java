@@ -169,7 +169,11 @@ public final class BlockFile {
         return Arrays.asList(published);
     }
 
-    private Layout layout() throws IOException {
+    Frames frames() {
+        return frames;
+    }
+
+    Layout layout() throws IOException {
         Layout layout = layout(frames);
         if (!layout.header().equals(info.header())) {
             throw new DamagedFileException("the file's header is not the registered one");

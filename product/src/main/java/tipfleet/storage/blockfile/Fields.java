@@ -3,6 +3,7 @@ package tipfleet.storage.blockfile;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,25 @@ public final class Fields {
         int flags = in.get();
         in.position(in.position() + Hash.BYTES);
         return Transaction.parties(Address.read(in), getIf(in, flags & HAS_RECIPIENT), getTransfers(in, flags));
+    }
+
+    /** Shows a checked transaction's hash and parties. Only transfers cost any objects. */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer is a whole array.
+static void visitKeys(ByteBuffer in, KeyScanner.Transactions visitor) {
+        byte[] bytes = in.array();
+        int flags = in.get(in.position());
+        int from = in.position() + 1 + Hash.BYTES;
+        int to = from + Address.BYTES;
+        visitor.hash(bytes, in.position() + 1);
+        if ((flags & HAS_TRANSFERS) != 0) {
+            List<Address> parties = getParties(in);
+            parties.forEach(party -> visitor.party(party.toBytes(), 0, parties.size()));
+        } else if ((flags & HAS_RECIPIENT) == 0 || Arrays.equals(bytes, from, to, bytes, to, to + Address.BYTES)) {
+            visitor.party(bytes, from, 1);
+        } else {
+            visitor.party(bytes, from, 2);
+            visitor.party(bytes, to, 2);
+        }
     }
 
     private static List<Transfer> getTransfers(ByteBuffer in, int flags) {

@@ -96,6 +96,11 @@ final class Format2Index implements BlockIndex {
         };
     }
 
+    /** Reads the start of a value in the account table, and returns whether a state follows. */
+    static boolean skipToState(ByteBuffer value) {
+        return hasState(lead(value));
+    }
+
     private static int lead(ByteBuffer value) {
         return (int) Fields.getVarint(value, "count");
     }

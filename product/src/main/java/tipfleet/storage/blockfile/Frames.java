@@ -96,6 +96,35 @@ final class Frames {
         }
     }
 
+    /** Like {@link #scan}, but reads into the caller's buffer, and shows each payload between its position and limit. */
+    @SuppressWarnings("ByteBufferBackingArray") // Its buffers are whole arrays.
+void scanInPlace(int from, int to, ByteBuffer buffer, Visitor visitor) throws IOException {
+        for (int position = from; position < to; ) {
+            ByteBuffer span = buffer.clear();
+            boolean fits = position >= 0 && fileBytes - position >= buffer.capacity();
+            if (fits) {
+                source.read(position, buffer.array());
+            }
+            if (!fits || !startsWithWholeFrame(span)) {
+                span = atLeastOneFrame(position, Math.min(buffer.capacity(), to - position));
+            }
+            do {
+                int start = span.position();
+                int end = startsWithWholeFrame(span) ? start + (int) claimedBytes(span) - Integer.BYTES : -1;
+                if (end < 0 || span.getInt(end) != checksum(span.array(), start, end - start, salt, position)) {
+                    throw damaged(position);
+                }
+                span.position(start + (span.get(start) < 0 ? Short.BYTES : Integer.BYTES))
+                        .limit(end);
+                if (!visitor.visit(position, span)) {
+                    return;
+                }
+                span.clear().position(end + Integer.BYTES);
+                position += span.position() - start;
+            } while (position < to && startsWithWholeFrame(span));
+        }
+    }
+
     private ByteBuffer atLeastOneFrame(int position, int expectedBytes) throws IOException {
         ByteBuffer bytes = span(position, Math.max(SMALLEST_FRAME, Math.min(fileBytes - position, expectedBytes)));
         return startsWithWholeFrame(bytes) ? bytes : span(position, claimedBytes(bytes));

@@ -40,6 +40,14 @@ final class Table {
         filter = new Filter(directory.position(firstKeyAt(pageCount)));
     }
 
+    /** Visits the pages of the table with that directory, as {@link Frames#scanInPlace} does. */
+    static void scanPages(Frames frames, int directoryPosition, ByteBuffer buffer, Frames.Visitor visitor)
+            throws IOException {
+        ByteBuffer directory = frames.read(directoryPosition, Frames.OVERHEAD).slice();
+        int end = directory.getInt((1 + directory.getInt(0)) * Integer.BYTES);
+        frames.scanInPlace(directory.getInt(Integer.BYTES), end, buffer, visitor);
+    }
+
     /** The value for that name, as the remaining bytes of a buffer. */
     @Nullable
     ByteBuffer get(Key name) throws IOException {

@@ -15,10 +15,10 @@ interface PartSource {
     /** Whether the part can be built from this disk alone. */
     boolean isAtHand(Part part);
 
-    /** How many parts of one run are worth building in one go. */
+    /** How many parts are worth building in one go. */
     int batchSize();
 
-    /** Builds parts of one run. */
+    /** Builds parts, in the order given. */
     void build(List<Part> parts, Receiver receiver) throws IOException;
 
     /** Makes sure that the archive has whatever the runs point into. Only the replica that seals them calls it. */

@@ -33,7 +33,12 @@ final class Refiller {
     private final RunMerger merger;
     private final Queue<Part> toMerge = new ConcurrentLinkedQueue<>();
     private final Deque<Wanted> toDownload = new ArrayDeque<>();
-    private @Nullable Basis basis;
+    
+/** Sizes are estimates, so a part may be evicted as soon as it arrives. It is not fetched again until the next catalog. */
+private final Set<Part> fetched = new HashSet<>();
+
+private long damagedCount;
+private @Nullable Basis basis;
     private volatile long missingBytes;
 
     Refiller(SealingJob.Tools tools, RunMerger merger) {
@@ -70,13 +75,16 @@ final class Refiller {
         boolean sameGoal = basis != null
                 && basis.catalog().equals(catalog)
                 && basis.duties().equals(duties);
-        if (!sameGoal || (toDownload.isEmpty() && !now.equals(basis))) {
+        if (basis == null || !basis.catalog().equals(catalog) || damagedCount != tools.local().damagedCount()) {
+damagedCount = tools.local().damagedCount();
+fetched.clear(); }
+if (!sameGoal || (toDownload.isEmpty() && !now.equals(basis))) {
             basis = now;
             plan(catalog);
         }
         List<Part> batch = nextBatch();
         missingBytes = toDownload.stream().mapToLong(Wanted::bytes).sum();
-        Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> tools.files().download(part, catalog.shards()));
+        fetched.addAll(Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> tools.files().download(part, catalog.shards())));
         return batch.isEmpty() ? TaskStep.IDLE : TaskStep.WORKED;
     }
 
@@ -85,7 +93,7 @@ final class Refiller {
         long bytes = 0;
         while (batch.size() < 4 * DOWNLOADS_AT_ONCE && !toDownload.isEmpty()) {
             Wanted next = toDownload.removeFirst();
-            if (!tools.local().has(next.part())) {
+            if (!tools.local().has(next.part()) && !fetched.contains(next.part())) {
                 bytes += next.bytes();
                 if (bytes
                         > tools.retention()

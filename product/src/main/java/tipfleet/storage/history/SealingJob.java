@@ -11,14 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;
-import tipfleet.storage.run.SortedRun;
 
 /**
  * One replica's share of getting planned runs sealed. Every replica has such a job for the same runs.
@@ -96,11 +94,9 @@ final class SealingJob {
         if (toBuild.isEmpty()) {
             return false;
         }
-        SortedRun run = toBuild.getFirst().run();
-        List<Part> batch = toBuild.stream()
-                .takeWhile(part -> part.run().equals(run))
-                .limit(source.batchSize())
-                .toList();
+
+        List<Part> batch = toBuild.stream().limit(source.batchSize()).toList();
+
         long startNanos = now();
         try {
             source.build(batch, draft -> {
@@ -180,14 +176,11 @@ final class SealingJob {
                 toMake.add(part);
             }
         }
-        for (List<Part> ofOneRun :
-                toMake.stream().collect(Collectors.groupingBy(Part::run)).values()) {
-            source.build(ofOneRun, draft -> {
-                draft.upload();
-                uploaded.add(draft.part());
-                draft.keep();
-            });
-        }
+        source.build(toMake, draft -> {
+            draft.upload();
+            uploaded.add(draft.part());
+            draft.keep();
+        });
     }
 
     private void sealIfComplete() throws IOException {
@@ -229,7 +222,7 @@ final class SealingJob {
         if (!isSealed()) {
             Collections.shuffle(missing);
             List<Part> chosen = missing.subList(0, Math.min(missing.size(), PARTS_HELPED_AT_ONCE));
-            supply(chosen);
+            supply(parts().filter(chosen::contains).toList());
             missingCount -= chosen.size();
         }
     }

@@ -38,7 +38,7 @@ final class SegmentSource implements PartSource {
         this.blocks = blocks;
         this.files = files;
         this.pace = pace;
-        cutter = new SegmentCutter(segment, shards, blocks, pace);
+        cutter = new SegmentCutter(segment, shards, whole, blocks, pace);
         reduction = new Reduction(policy, whole ? cutter::body : null);
         unconfirmed.addAll(segment.finalBlocks());
     }

@@ -88,7 +88,7 @@ public final class Reduction {
     }
 
     private @Nullable ByteBuffer body(RunCursor pointer, boolean forEachParty) throws IOException {
-        if (bodies == null) {
+        if (bodies == null || pointer.valueLength > TransactionValue.POINTER_BYTES) {
             return null;
         }
         EncodedTransaction transaction = bodies.read(pointer.height, pointer.intAt(pointer.valueAt));

@@ -51,6 +51,16 @@ public abstract class RunCursor {
         }
     }
 
+    /** The point of a key that is stored at that place. */
+    static long pointOf(byte[] bytes, int at, RunKind kind, Shards shards) {
+        long first = (long) LONGS.get(bytes, at);
+        long second = (long) LONGS.get(bytes, at + Long.BYTES);
+        return kind.keyBytes() == Hash.BYTES
+                ? shards.point(first, second, (long) LONGS.get(bytes, at + 2 * Long.BYTES), (long)
+                        LONGS.get(bytes, at + 3 * Long.BYTES))
+                : shards.point(first, second, (int) INTS.get(bytes, at + 2 * Long.BYTES));
+    }
+
     final int intAt(int at) {
         return (int) INTS.get(bytes, at);
     }

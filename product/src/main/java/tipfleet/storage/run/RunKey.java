@@ -16,6 +16,10 @@ public record RunKey(long point, long w0, long w1, long w2, long w3) {
 
     /** It contains the salt, so no block's hash equals it. */
     public static RunKey ofHeight(Shards shards, long height) {
-        return of(shards, new Hash(shards.salt(), ~shards.salt(), -1, height));
+        return of(shards, asHash(shards, height));
+    }
+
+    static Hash asHash(Shards shards, long height) {
+        return new Hash(shards.salt(), ~shards.salt(), -1, height);
     }
 }

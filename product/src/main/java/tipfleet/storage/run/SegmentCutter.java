@@ -1,18 +1,22 @@
 package tipfleet.storage.run;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
-import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.blockfile.EncodedTransaction;
+import tipfleet.storage.blockfile.KeyScanner;
 
-/** Cuts parts of runs from a segment's block files. It reads the blocks once for many parts of one run. */
+/** Cuts parts of runs from a segment's block files. It reads the transactions once for many parts. */
 public final class SegmentCutter {
     /** About the most native memory that one pass over the blocks takes. */
     private static final long PASS_BYTES = 160 << 20;
@@ -21,6 +25,9 @@ public final class SegmentCutter {
     private static final int BLOCK_BYTES_PER_ENTRY_BYTE = 5;
 
     private static final int ENTRIES_PER_PAUSE = 1024;
+
+    /** One slot takes whole transactions up to this share of a block. Beyond it they are a busy account's, and mostly not kept. */
+    private static final int SLOT_SHARE = 100;
 
     /** Reads block files, and notes any damage. */
     public interface Blocks {
@@ -43,9 +50,14 @@ public final class SegmentCutter {
     private final List<BlockInfo> finalBlocks;
     private final Shards shards;
     private final Blocks blocks;
+    private final boolean whole;
     private final DutyCycle pace;
+    private final KeyScanner scanner = new KeyScanner();
+    private int sincePause;
 
-    public SegmentCutter(Segment segment, Shards shards, Blocks blocks, DutyCycle pace) {
+    /** With {@code whole}, most transactions come with their pointers, and {@link #body} reads any other that is needed. */
+    public SegmentCutter(Segment segment, Shards shards, boolean whole, Blocks blocks, DutyCycle pace) {
+        this.whole = whole;
         this.segment = segment;
         this.finalBlocks = segment.finalBlocks();
         this.shards = shards;
@@ -53,17 +65,22 @@ public final class SegmentCutter {
         this.pace = pace;
     }
 
-    /** Cuts parts of one run. Transactions come as pointers, which {@link #body} follows. */
+    /** Cuts parts of the segment's runs, in the order given. */
     public void cut(List<Part> parts, Sink sink) throws IOException {
-        SortedRun run = parts.getFirst().run();
-        long partBytes = segment.bytes() / BLOCK_BYTES_PER_ENTRY_BYTE / run.partCount() + 1;
-        int perPass = Math.clamp(PASS_BYTES / partBytes, 1, parts.size());
-        for (int from = 0; from < parts.size(); from += perPass) {
-            List<Part> some = parts.subList(from, Math.min(parts.size(), from + perPass));
-            try (SortBuffer buffer = new SortBuffer(some, shards)) {
-                fill(buffer, run);
+        for (int from = 0; from < parts.size(); ) {
+            List<Part> some = onePass(parts.subList(from, parts.size()));
+            from += some.size();
+            try (Resources open = new Resources()) {
+                Map<RunKind, SortBuffer> buffers = new EnumMap<>(RunKind.class);
+                some.stream()
+                        .collect(Collectors.groupingBy(part -> part.run().kind()))
+                        .forEach((kind, ofKind) -> buffers.put(kind, open.add(new SortBuffer(ofKind, shards))));
+                fill(buffers);
                 for (Part part : some) {
-                    sink.accept(part, buffer.sorted(part));
+                    sink.accept(
+                            part,
+                            Objects.requireNonNull(buffers.get(part.run().kind()))
+                                    .sorted(part));
                 }
             }
         }
@@ -74,17 +91,36 @@ public final class SegmentCutter {
         return blocks.read(block, file -> file.transaction(position));
     }
 
-    private void fill(SortBuffer buffer, SortedRun run) throws IOException {
-        if (run.kind() == RunKind.BLOCKS) {
-            addRecords(buffer, run);
+    /** The first parts, as far as they come from one scan of the blocks and fit in memory together. */
+    private List<Part> onePass(List<Part> parts) {
+        RunKind first = parts.getFirst().run().kind();
+        long runBytes = whole && first.isSharded() ? 2 * segment.bytes() : segment.bytes() / BLOCK_BYTES_PER_ENTRY_BYTE;
+        long bytes = 0;
+        int count = 0;
+        for (Part part : parts) {
+            RunKind kind = part.run().kind();
+            bytes += runBytes / part.run().partCount();
+            if (count > 0 && (bytes > PASS_BYTES || !(kind == first || (kind.isSharded() && first.isSharded())))) {
+                break;
+            }
+            count++;
+        }
+        return parts.subList(0, count);
+    }
+
+    private void fill(Map<RunKind, SortBuffer> buffers) throws IOException {
+        Map.Entry<RunKind, SortBuffer> first = buffers.entrySet().iterator().next();
+        if (first.getKey() == RunKind.BLOCKS) {
+            addRecords(first.getValue());
             return;
         }
         for (BlockInfo block : finalBlocks) {
             blocks.read(block, file -> {
-                if (run.kind().isSharded()) {
-                    addPointers(buffer, file, run.kind());
+                if (first.getKey().isSharded()) {
+                    scanner.scanTransactions(
+                            file, new Pointers(block, buffers.get(RunKind.TRANSACTIONS), buffers.get(RunKind.HISTORY)));
                 } else {
-                    addStates(buffer, file);
+                    addStates(first.getValue(), file);
                 }
                 return file;
             });
@@ -92,57 +128,90 @@ public final class SegmentCutter {
     }
 
     /** An abandoned block's own height may lie outside the run, so its record is filed under the run's first. */
-    private void addRecords(SortBuffer buffer, SortedRun run) {
+    private void addRecords(SortBuffer buffer) {
         for (Settled entry : segment.entries()) {
-            List<RunKey> keys =
-                    new ArrayList<>(List.of(RunKey.of(shards, entry.block().hash())));
-            if (!entry.abandoned()) {
-                keys.add(RunKey.ofHeight(shards, entry.block().height()));
-            }
-            for (RunKey key : keys) {
-                if (buffer.wants(key.point())) {
-                    long height =
-                            entry.abandoned() ? run.first() : entry.block().height();
-                    buffer.add(key, height, 0, SettledRecord.BYTES).put(SettledRecord.encode(entry));
+            long height = (entry.abandoned() ? finalBlocks.getFirst() : entry.block()).height();
+            List<Hash> keys = entry.abandoned()
+                    ? List.of(entry.block().hash())
+                    : List.of(entry.block().hash(), RunKey.asHash(shards, height));
+            for (Hash key : keys) {
+                SortBuffer.Bucket bucket = buffer.bucket(key.toBytes(), 0);
+                if (bucket != null) {
+                    buffer.add(bucket, key.toBytes(), 0, height, 0, SettledRecord.BYTES)
+                            .put(SettledRecord.encode(entry));
                 }
             }
-        }
-    }
-
-    private void addPointers(SortBuffer buffer, BlockFile file, RunKind kind) throws IOException {
-        long height = file.info().height();
-        file.scan(transaction -> {
-            if (kind == RunKind.TRANSACTIONS) {
-                addPointer(buffer, RunKey.of(shards, transaction.hash()), height, transaction);
-            } else {
-                for (Address party : transaction.parties()) {
-                    addPointer(buffer, RunKey.of(shards, party), height, transaction);
-                }
-            }
-            if (transaction.index() % ENTRIES_PER_PAUSE == 0) {
-                pace.pause();
-            }
-            return true;
-        });
-    }
-
-    private static void addPointer(SortBuffer buffer, RunKey key, long height, EncodedTransaction transaction) {
-        if (buffer.wants(key.point())) {
-            buffer.add(key, height, transaction.index(), TransactionValue.POINTER_BYTES)
-                    .putInt(transaction.position());
         }
     }
 
     private void addStates(SortBuffer buffer, BlockFile file) throws IOException {
-        BlockIndex.AccountCursor account = file.loadIndex().accounts();
-        for (int count = 0; account.next(); count++) {
-            RunKey key = RunKey.of(shards, account.address());
-            if (buffer.wants(key.point())) {
-                ByteBuffer state = account.state();
-                buffer.add(key, file.info().height(), 0, state.remaining()).put(state);
+        long height = file.info().height();
+        scanner.scanStates(file, (bytes, addressAt, stateAt, stateLength) -> {
+            SortBuffer.Bucket bucket = buffer.bucket(bytes, addressAt);
+            if (bucket != null) {
+                buffer.add(bucket, bytes, addressAt, height, 0, stateLength).put(bytes, stateAt, stateLength);
             }
-            if (count % ENTRIES_PER_PAUSE == 0) {
-                pace.pause();
+            pauseNowAndThen();
+        });
+    }
+
+    private void pauseNowAndThen() throws IOException {
+        if (++sincePause == ENTRIES_PER_PAUSE) {
+            sincePause = 0;
+            pace.pause();
+        }
+    }
+
+    /** Files one block's transactions under their hashes and their parties. */
+    private final class Pointers implements KeyScanner.Transactions {
+        private final long height;
+        private final long slotBytes;
+        private final @Nullable SortBuffer byHash;
+        private final @Nullable SortBuffer byParty;
+        private byte[] body = {};
+        private int start;
+        private int length;
+        private int index;
+        private int position;
+
+        Pointers(BlockInfo block, @Nullable SortBuffer byHash, @Nullable SortBuffer byParty) {
+            height = block.height();
+            slotBytes = block.sizeBytes() / SLOT_SHARE;
+            this.byHash = byHash;
+            this.byParty = byParty;
+        }
+
+        @Override
+        public void transaction(byte[] bytes, int start, int length, int index, int position) throws IOException {
+            this.body = bytes;
+            this.start = start;
+            this.length = length;
+            this.index = index;
+            this.position = position;
+            pauseNowAndThen();
+        }
+
+        @Override
+        public void hash(byte[] bytes, int hashAt) {
+            add(byHash, bytes, hashAt, 1);
+        }
+
+        @Override
+        public void party(byte[] bytes, int addressAt, int partyCount) {
+            add(byParty, bytes, addressAt, partyCount);
+        }
+
+        private void add(@Nullable SortBuffer buffer, byte[] bytes, int keyAt, long copies) {
+            SortBuffer.Bucket bucket = buffer == null ? null : buffer.bucket(bytes, keyAt);
+            if (buffer != null && bucket != null) {
+                boolean withBody = whole
+                        && length < SortBuffer.LONGEST_VALUE_BYTES
+                        && copies * length <= Reduction.LARGEST_WHOLE_BYTES
+                        && bucket.bytesAt(height) < slotBytes;
+                int bodyBytes = withBody ? length : 0;
+                buffer.add(bucket, bytes, keyAt, height, index, TransactionValue.POINTER_BYTES + bodyBytes)
+                        .putInt(position)
+                        .put(body, start, bodyBytes);
             }
         }
     }

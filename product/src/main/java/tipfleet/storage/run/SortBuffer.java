@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -18,49 +19,66 @@ import tipfleet.protocol.shard.Shards;
  * copied by collections and leave no garbage behind. One thread owns it.
  */
 final class SortBuffer implements AutoCloseable {
+    static final int LONGEST_VALUE_BYTES = 2048;
+
     private static final int CHUNK_BYTES = 4096;
     private static final int SLAB_BYTES = 1 << 20;
 
-    /** After the key: the height above the run's first (2), the index (4) and the value's length (1). */
-    private static final int FIELD_BYTES = Short.BYTES + Integer.BYTES + 1;
+    /** After the key: the height above the run's first (2), the index (4) and the value's length (2). */
+    private static final int FIELD_BYTES = 2 * Short.BYTES + Integer.BYTES;
 
     private final SortedRun run;
     private final Shards shards;
     private final @Nullable Bucket[] buckets = new Bucket[Shards.SLOTS];
     private final Arena arena = Arena.ofConfined();
+    private final Cursor cursor;
     private MemorySegment slab = MemorySegment.NULL;
 
-    private static final class Bucket {
-        final ByteBuffer newest = ByteBuffer.allocate(CHUNK_BYTES);
-        final List<MemorySegment> chunks = new ArrayList<>();
-        int entries;
+    /** One slot's entries. */
+    static final class Bucket {
+        private final ByteBuffer newest = ByteBuffer.allocate(CHUNK_BYTES);
+        private final List<MemorySegment> chunks = new ArrayList<>();
+        private int entries;
+        private long newestHeight = -1;
+        private int bytesAtHeight;
+
+        /** How many bytes of values it has taken at that height. */
+        int bytesAt(long height) {
+            return height == newestHeight ? bytesAtHeight : 0;
+        }
     }
 
     /** Keeps only the entries of those parts, each of which must be whole slots. */
     SortBuffer(List<Part> parts, Shards shards) {
         this.run = parts.getFirst().run();
         this.shards = shards;
+        cursor = new Cursor();
         parts.stream().flatMapToInt(Part::slots).forEach(slot -> buckets[slot] = new Bucket());
     }
 
-    boolean wants(long point) {
-        return buckets[Shards.slot(point)] != null;
+    /** The bucket for the key at that place, or null if the key is not wanted. */
+    @Nullable
+    Bucket bucket(byte[] bytes, int keyAt) {
+        return buckets[Shards.slot(RunCursor.pointOf(bytes, keyAt, run.kind(), shards))];
     }
 
-    /** Starts an entry that it {@link #wants}. The caller puts its value, of up to 255 bytes, in the result. */
-    ByteBuffer add(RunKey key, long height, int index, int valueLength) {
-        Bucket bucket = Objects.requireNonNull(buckets[Shards.slot(key.point())]);
+    /** Starts an entry in its key's bucket. The caller puts the value in the result. */
+    ByteBuffer add(Bucket bucket, byte[] bytes, int keyAt, long height, int index, int valueLength) {
         ByteBuffer out = bucket.newest;
         if (out.remaining() < run.kind().keyBytes() + FIELD_BYTES + valueLength) {
             spill(bucket);
         }
         bucket.entries++;
-        RunCursor.putKey(out, run.kind(), key.w0(), key.w1(), key.w2(), key.w3());
-        return out.putShort((short) (height - run.first())).putInt(index).put((byte) valueLength);
+        bucket.bytesAtHeight = bucket.bytesAt(height) + valueLength;
+        bucket.newestHeight = height;
+        out.put(bytes, keyAt, run.kind().keyBytes());
+        return out.putShort((short) (height - run.first())).putInt(index).putShort((short) valueLength);
     }
 
+    /** It is the same cursor each time, so that its arrays are used again. */
     RunCursor sorted(Part part) {
-        return new Cursor(part.slots().iterator());
+        cursor.restart(part.slots().iterator());
+        return cursor;
     }
 
     @Override
@@ -80,8 +98,8 @@ final class SortBuffer implements AutoCloseable {
     }
 
     private final class Cursor extends RunCursor {
-        private final Iterator<Integer> slots;
         private final int keyBytes = run.kind().keyBytes();
+        private Iterator<Integer> slots = Collections.emptyIterator();
 
         /** For each entry, its point's bits below the slot, and in the lowest bits the complement of its place. */
         private long[] order = {};
@@ -90,8 +108,9 @@ final class SortBuffer implements AutoCloseable {
         private int count;
         private int next;
 
-        Cursor(Iterator<Integer> slots) {
-            this.slots = slots;
+        void restart(Iterator<Integer> ofPart) {
+            slots = ofPart;
+            next = count;
         }
 
         @Override
@@ -107,7 +126,7 @@ final class SortBuffer implements AutoCloseable {
             height = run.first() + (intAt(at + keyBytes) >>> Short.SIZE);
             index = intAt(at + keyBytes + Short.BYTES);
             valueAt = at + keyBytes + FIELD_BYTES;
-            valueLength = Byte.toUnsignedInt(bytes[valueAt - 1]);
+            valueLength = lengthBefore(valueAt);
             return true;
         }
 
@@ -118,10 +137,10 @@ final class SortBuffer implements AutoCloseable {
             order = order.length < count ? new long[count + count / 8] : order;
             placeMask = -1L >>> Long.numberOfLeadingZeros(length | 1L);
             for (int i = 0, at = 0; i < count; i++) {
-                readKey(at, run.kind(), shards);
-                order[i] = ((point << Shards.SLOT_BITS ^ Long.MIN_VALUE) & ~placeMask) | (~at & placeMask);
+                long whole = pointOf(bytes, at, run.kind(), shards);
+                order[i] = ((whole << Shards.SLOT_BITS ^ Long.MIN_VALUE) & ~placeMask) | (~at & placeMask);
                 at += keyBytes + FIELD_BYTES;
-                at += Byte.toUnsignedInt(bytes[at - 1]);
+                at += lengthBefore(at);
             }
             Arrays.sort(order, 0, count);
             untie();
@@ -158,10 +177,14 @@ final class SortBuffer implements AutoCloseable {
                             bytes, place(one), place(one) + keyBytes, bytes, place(other), place(other) + keyBytes)) {
                 return false;
             }
-            readKey(place(one), run.kind(), shards);
-            long first = point;
-            readKey(place(other), run.kind(), shards);
-            return Long.compareUnsigned(first, point) > 0;
+            return Long.compareUnsigned(
+                            pointOf(bytes, place(one), run.kind(), shards),
+                            pointOf(bytes, place(other), run.kind(), shards))
+                    > 0;
+        }
+
+        private int lengthBefore(int value) {
+            return (char) intAt(value - Integer.BYTES);
         }
 
         private int place(int rank) {
