@@ -121,7 +121,7 @@ public final class Fields {
 
     /** Shows a checked transaction's hash and parties. Only transfers cost any objects. */
     @SuppressWarnings("ByteBufferBackingArray") // The buffer is a whole array.
-static void visitKeys(ByteBuffer in, KeyScanner.Transactions visitor) {
+    static void visitKeys(ByteBuffer in, KeyScanner.Transactions visitor) {
         byte[] bytes = in.array();
         int flags = in.get(in.position());
         int from = in.position() + 1 + Hash.BYTES;

@@ -98,7 +98,7 @@ final class Frames {
 
     /** Like {@link #scan}, but reads into the caller's buffer, and shows each payload between its position and limit. */
     @SuppressWarnings("ByteBufferBackingArray") // Its buffers are whole arrays.
-void scanInPlace(int from, int to, ByteBuffer buffer, Visitor visitor) throws IOException {
+    void scanInPlace(int from, int to, ByteBuffer buffer, Visitor visitor) throws IOException {
         for (int position = from; position < to; ) {
             ByteBuffer span = buffer.clear();
             boolean fits = position >= 0 && fileBytes - position >= buffer.capacity();

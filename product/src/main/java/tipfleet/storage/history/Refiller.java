@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.run.Catalog;
@@ -33,12 +35,12 @@ final class Refiller {
     private final RunMerger merger;
     private final Queue<Part> toMerge = new ConcurrentLinkedQueue<>();
     private final Deque<Wanted> toDownload = new ArrayDeque<>();
-    
-/** Sizes are estimates, so a part may be evicted as soon as it arrives. It is not fetched again until the next catalog. */
-private final Set<Part> fetched = new HashSet<>();
 
-private long damagedCount;
-private @Nullable Basis basis;
+    /** Sizes are estimates, so a part may be evicted as soon as it arrives. It is not fetched again until the next catalog. */
+    private final Set<Part> fetched = new HashSet<>();
+
+    private long damagedCount;
+    private @Nullable Basis basis;
     private volatile long missingBytes;
 
     Refiller(SealingJob.Tools tools, RunMerger merger) {
@@ -75,16 +77,20 @@ private @Nullable Basis basis;
         boolean sameGoal = basis != null
                 && basis.catalog().equals(catalog)
                 && basis.duties().equals(duties);
-        if (basis == null || !basis.catalog().equals(catalog) || damagedCount != tools.local().damagedCount()) {
-damagedCount = tools.local().damagedCount();
-fetched.clear(); }
-if (!sameGoal || (toDownload.isEmpty() && !now.equals(basis))) {
+        if (basis == null
+                || !basis.catalog().equals(catalog)
+                || damagedCount != tools.local().damagedCount()) {
+            damagedCount = tools.local().damagedCount();
+            fetched.clear();
+        }
+        if (!sameGoal || (toDownload.isEmpty() && !now.equals(basis))) {
             basis = now;
             plan(catalog);
         }
         List<Part> batch = nextBatch();
         missingBytes = toDownload.stream().mapToLong(Wanted::bytes).sum();
-        fetched.addAll(Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> tools.files().download(part, catalog.shards())));
+        fetched.addAll(
+                Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> tools.files().download(part, catalog.shards())));
         return batch.isEmpty() ? TaskStep.IDLE : TaskStep.WORKED;
     }
 
