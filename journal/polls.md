@@ -61,4 +61,5 @@ monotonic clock; the raw clock that was corrected for suspends is gone.
 ## A wrong guess
 
 I expected a failed poll to need no further effect. `ForksIT` then found `/health/ready` saying 200 for most of a second while every query was refused, because the lease was still
-running. A failed poll now ends the lease.
+running. A failed poll now makes the replica unready until its next grant. At first it ended the lease, but then one slow direct read made a replica refuse its gateways too,
+which happened hundreds of times in an overloaded swarm of 400.

@@ -32,6 +32,9 @@ public final class TipPoller {
     /** Each poll costs the front two writes and two reads, however few requests share it. */
     private static final long LEAST_SPACING = Timing.MILLISECOND;
 
+    /** Leaves a request time for a second poll, as it needs when the tip moves. */
+    private static final long MOST_SPACING = MAX_WAIT / 4;
+
     /** What a poller asks of its host. No method may block, or call the poller before returning. */
     public interface Host {
         /** Requests that arrive from now on need a later poll than this. Every thread must see that on return. */
@@ -89,6 +92,7 @@ public final class TipPoller {
         for (PolledNode each : nodes) {
             spacing = Math.max(spacing, each.leads() && !needsLeader ? 0 : each.wantedSpacing(sent));
         }
+        spacing = Math.min(spacing, MOST_SPACING);
         for (AgreeingNodes majority : majorities) {
             decide(majority.poll(), majority.tip());
         }

@@ -57,6 +57,7 @@ public final class ReplicaSession {
     private Roster roster = Roster.EMPTY;
     private long tipOrder;
     private long servedEpoch;
+    private boolean pollFailed;
     private boolean forkTooDeep;
     private ReplicaState state = ReplicaState.CATCHING_UP;
     private @Nullable Holdings holdings;
@@ -126,8 +127,7 @@ public final class ReplicaSession {
     public void confirm(PollResult result, Consumer<Confirmation> callback, long now) {
         TipId tip = result.tip();
         if (tip == null) {
-            // It has lost the coordinator, so until the next grant it is not ready, and keeps no request waiting.
-            leaseEnd = Math.min(leaseEnd, now);
+            pollFailed = true;
             tick(now);
             callback.accept(Refusal.CUT_OFF);
         } else if (!tip.exists()) {
@@ -168,8 +168,8 @@ public final class ReplicaSession {
             tips.chosen(tip);
         }
         tips.advance(servedEpoch, now);
-        Standing standing =
-                new Standing(state, refusal(now), leaseEnd, tips.list(), chain.epoch(), servedEpoch, forkTooDeep);
+        Standing standing = new Standing(
+                state, refusal(now), leaseEnd, tips.list(), chain.epoch(), servedEpoch, pollFailed, forkTooDeep);
         if (!standing.equals(shown)) {
             shown = standing;
             effects.standingChanged(standing);
@@ -207,6 +207,7 @@ public final class ReplicaSession {
         leaderSeenAt = now;
         nameInUse = false;
         servedEpoch = grant.servedEpoch() > 0 ? grant.servedEpoch() : servedEpoch;
+        pollFailed = false;
         forkTooDeep = grant.forkTooDeep();
         if (leaving && grant.state() == ReplicaState.GONE && state != ReplicaState.GONE) {
             effects.left();

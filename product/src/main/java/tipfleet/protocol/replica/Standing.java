@@ -16,6 +16,7 @@ import tipfleet.protocol.replica.Confirmation.Refusal;
  * @param tips those whose snapshots must be kept, oldest first: the last choice, and the few that a proof may still name
  * @param chosenEpoch that of the last choice that it has heard of
  * @param servedEpoch the newest that it has heard a poll to have proved
+ * @param pollFailed whether a poll has found no majority since the last grant
  * @param forkTooDeep whether the ledger has left the chain by a fork that the fleet cannot follow
  */
 public record Standing(
@@ -25,9 +26,10 @@ public record Standing(
         List<Tip> tips,
         long chosenEpoch,
         long servedEpoch,
+        boolean pollFailed,
         boolean forkTooDeep) {
     public static final Standing AT_START =
-            new Standing(ReplicaState.CATCHING_UP, Refusal.CUT_OFF, Timing.LONG_AGO, List.of(), 0, 0, false);
+            new Standing(ReplicaState.CATCHING_UP, Refusal.CUT_OFF, Timing.LONG_AGO, List.of(), 0, 0, false, false);
 
     public @Nullable Refusal refusalAt(long now) {
         return refusal == null && now >= leaseEnd ? Refusal.CUT_OFF : refusal;
@@ -35,7 +37,10 @@ public record Standing(
 
     /** Whether a query would be answered now. One that has just joined may have the chosen tip and not the served one. */
     public boolean isReady(long now) {
-        return refusalAt(now) == null && !tips.isEmpty() && tips.getFirst().epoch() <= servedEpoch;
+        return refusalAt(now) == null
+                && !pollFailed
+                && !tips.isEmpty()
+                && tips.getFirst().epoch() <= servedEpoch;
     }
 
     /** This tip's place in {@link #tips}, or -1. */

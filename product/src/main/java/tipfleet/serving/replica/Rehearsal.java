@@ -178,8 +178,8 @@ final class Rehearsal implements WarmUp.Practice {
     /** Runs on the server's loop, which stands in for the control loop. */
     private void moveTip() {
         Tip tip = new Tip(gate.standing().servedEpoch() + 1, newest, PracticeLedger.FINAL_HEIGHT);
-        gate.standingChanged(
-                new Standing(ReplicaState.SERVING, null, Timing.NEVER, List.of(tip), tip.epoch(), tip.epoch(), false));
+        gate.standingChanged(new Standing(
+                ReplicaState.SERVING, null, Timing.NEVER, List.of(tip), tip.epoch(), tip.epoch(), false, false));
     }
 
     /** Stands in for the polls. */

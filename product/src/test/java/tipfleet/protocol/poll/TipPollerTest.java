@@ -24,6 +24,7 @@ class TipPollerTest implements TipPoller.Host {
     private final List<String> asked = new ArrayList<>();
     private final List<PollResult> results = new ArrayList<>();
     private long now;
+    private long begun;
     private long spacingMicros = 2_000;
 
     @BeforeEach
@@ -138,7 +139,7 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1000", "1000, 1000", "20000, 50", "50000, 20"})
+    @CsvSource({"0, 1000", "1000, 1000", "20000, 50", "50000, 20", "900000, 6"})
     void pollsFollowTheNodesWishAndNotTheRateOfRequests(long wishedMicros, int pollsASecond) {
         spacingMicros = wishedMicros;
         for (long end = now + SECOND; now < end; runFor(50_000)) {
@@ -174,10 +175,15 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @Override
-    public void pollBegins(long poll) {}
+    public void pollBegins(long poll) {
+        begun = poll;
+    }
 
     @Override
     public void ask(String node, long poll) {
+        assertThat(poll)
+                .as("a poll that later requests could still take tickets for")
+                .isEqualTo(begun);
         asked.add(node + poll);
     }
 

@@ -7,6 +7,7 @@ import static tipfleet.protocol.Timing.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ReplicaState;
@@ -90,6 +91,9 @@ class ReplicaSessionTest implements SessionEffects {
 
         assertThat(decisions).containsExactly(Refusal.CUT_OFF, Refusal.NO_TIP);
         assertThat(standing.isReady(now)).isFalse();
+        assertThat(standing.refusalAt(now)).as("for a gateway").isNull();
+        grant(1);
+        assertThat(standing.isReady(now)).isTrue();
     }
 
     @Test
@@ -205,6 +209,62 @@ class ReplicaSessionTest implements SessionEffects {
         read(first);
 
         assertThat(decisions).containsExactly(Refusal.NAME_IN_USE, Refusal.CUT_OFF);
+    }
+
+    @Test
+    void aReplicaServesTheLastTipWhileItImportsTheChosenOneAndNotOnceThatHasStarted() {
+        grant(1);
+        Tip second = chooseNext();
+        grant(1);
+        read(first);
+        read(second);
+        servedEpoch = 2;
+        grant(1);
+
+        assertThat(decisions).containsExactly(new Confirmation.Confirmed(first), Refusal.CATCHING_UP);
+        assertThat(standing.refusal()).isEqualTo(Refusal.CATCHING_UP);
+    }
+
+    @Test
+    void losingTheTipsFileEndsServingAndIsReportedAtOnce() {
+        grant(1);
+        int renewals = sent.size();
+
+        session.holdingsChanged(new Holdings(0, 1, List.of(), true, 0), now);
+
+        assertThat(standing.refusal()).isEqualTo(Refusal.CATCHING_UP);
+        assertThat(sent).hasSize(renewals + 1);
+    }
+
+    @Test
+    void aReplicaThatLeavesRefusesAndSaysSoAtOnce() {
+        grant(1);
+
+        session.leave(now);
+
+        assertThat(standing.refusal()).isEqualTo(Refusal.LEAVING);
+        assertThat(lastRenewal().leaving()).isTrue();
+    }
+
+    @Test
+    void aGrantForARenewalToAnEarlierLeaderGivesNoLease() {
+        Renewal earlier = lastRenewal();
+        announce(2);
+        sent.add(earlier);
+
+        grant(2);
+
+        assertThat(standing.refusal()).isEqualTo(Refusal.CUT_OFF);
+    }
+
+    @Test
+    void aTipOfALostHistoryIsDroppedWhenAnotherTakesItsEpoch() {
+        RecentTips tips = new RecentTips();
+        Tip lost = chooseNext();
+        Tip rival = new Tip(lost.epoch(), chain.childOf(first.block()), lost.finalHeight());
+        Stream.of(first, lost, rival).forEach(tips::chosen);
+
+        assertThat(tips.list()).containsExactly(rival);
     }
 
     @Test

@@ -97,7 +97,7 @@ class GateTest implements Gate.Confirmer {
     }
 
     private void serve(long leaseEnd, Tip... tips) {
-        gate.standingChanged(new Standing(ReplicaState.SERVING, null, leaseEnd, List.of(tips), 2, 1, false));
+        gate.standingChanged(new Standing(ReplicaState.SERVING, null, leaseEnd, List.of(tips), 2, 1, false, false));
     }
 
     @Override

@@ -1,0 +1,464 @@
+package tipfleet.protocol.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.protocol.Timing.MILLISECOND;
+import static tipfleet.protocol.Timing.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Terms;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.StampedChain;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.ToCoordinator;
+import tipfleet.protocol.message.ToFeed;
+import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.TipId;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.RosterUpdate;
+
+/** What a leader sends, and when, to scripted replicas and feeds. Commits and rounds finish at once, and records on demand. */
+class CoordinatorTest implements Effects {
+    private static final long TERM = Terms.of(1, 1);
+    private static final Endpoint PORT = new Endpoint("localhost", 1);
+
+    private final Coordinator coordinator = new Coordinator(Policy.DEFAULT, this);
+    private final GrowingChain ledger = new GrowingChain(16);
+    private final Queue<Runnable> events = new ArrayDeque<>();
+    private final List<Command> log = new ArrayList<>();
+    private final List<StampedChain> offers = new ArrayList<>();
+    private final Inbox<ToFeed> feed = new Inbox<>();
+    private final ScriptedReplica first = new ScriptedReplica("first", 1);
+    private final ScriptedReplica second = new ScriptedReplica("second", 2);
+
+    private long now = SECOND;
+    private long term = TERM;
+    private long records;
+    private BlockInfo head;
+
+    @BeforeEach
+    void leadTwoReplicasAndAFeed() {
+        coordinator.elected(TERM);
+        settle();
+        storeRecord();
+        prove();
+        subscribe(feed, 1);
+        first.join();
+        second.join();
+    }
+
+    @Test
+    void aTipIsPushedWhenItIsChosenAndAnnouncedOnlyWhenAPollHasProvedItsStart() {
+        publish();
+        first.holdAll();
+        second.holdAll();
+        assertThat(first.lastGrant().chainVersion()).isEqualTo(chain().version());
+        assertThat(log).last().isInstanceOf(Command.ChooseTip.class);
+
+        storeRecord();
+        assertThat(log).last().isEqualTo(new Command.StartTip(TERM, 1));
+        assertThat(announced()).containsOnly(0L);
+        assertThat(coordinator.status(now).tip()).isNull();
+
+        prove();
+        assertThat(announced()).containsOnly(1L);
+        assertThat(coordinator.status(now).tip().hash()).isEqualTo(head.hash());
+    }
+
+    @Test
+    void theFeedsCopyOfTheChainFollowsEveryEvent() {
+        serveNext();
+        publish();
+
+        Chain copy = Chain.EMPTY;
+        for (ToFeed.ChainChanged changed : feed.all(ToFeed.ChainChanged.class)) {
+            copy = changed.update().applyTo(copy);
+        }
+
+        assertThat(copy).isEqualTo(chain());
+    }
+
+    @Test
+    void aBlockAtOneReplicaIsChosenOnlyWhileALiveFeedHasItToo() {
+        second.leave();
+        publish();
+        fromFeed(feed, new FromFeed.Heartbeat(List.of()));
+        first.holdAll();
+        assertThat(chain().tip()).isNull();
+        assertThat(feed.last(ToFeed.Missing.class))
+                .asString()
+                .contains(head.hash().toString());
+
+        fromFeed(feed, new FromFeed.Heartbeat(List.of(head.digest())));
+
+        assertThat(chain().tip().block()).isEqualTo(head);
+    }
+
+    @Test
+    void aSilentFeedIsNoCopy() {
+        second.leave();
+        publish();
+        pass(SECOND, first);
+
+        first.holdAll();
+
+        assertThat(chain().tip()).isNull();
+        assertThat(coordinator.livePeers().feeds()).isEmpty();
+        assertThat(coordinator.status(now).leading().waitingNanos()).isEqualTo(SECOND);
+    }
+
+    @Test
+    void whatWasHeldBeforeAForkCountsForNothingEvenIfTheLedgerComesBack() {
+        BlockInfo base = serveNext();
+        BlockInfo abandoned = publish();
+        fromFeed(feed, new FromFeed.Heartbeat(List.of()));
+        first.holdAll();
+        head = base;
+        publish();
+        head = abandoned;
+        publish();
+
+        fromFeed(feed, new FromFeed.Heartbeat(List.of(abandoned.digest(), head.digest())));
+
+        assertThat(log).filteredOn(Command.ChooseTip.class::isInstance).hasSize(1);
+    }
+
+    @Test
+    void aStragglerIsToldThatItIsBenchedBeforeTheTipStarts() {
+        serveNext();
+        publish();
+        first.holdAll();
+        storeRecord();
+        pass(300 * MILLISECOND, first, second);
+        assertThat(log).last().isInstanceOf(Command.ChooseTip.class);
+
+        now += 100 * MILLISECOND;
+        coordinator.tick(now);
+
+        assertThat(second.lastGrant().state()).isEqualTo(ReplicaState.BENCHED);
+        settle();
+        assertThat(log).contains(new Command.StartTip(TERM, 2));
+        assertThat(coordinator.status(now).leading().benchings()).isEqualTo(1);
+    }
+
+    @Test
+    void aNewcomerThatLacksWhatHalfTheFleetHoldsDoesNotJoinYet() {
+        serveNext();
+        Holdings behind = first.holdings;
+        publish();
+        first.holdAll();
+        ScriptedReplica newcomer = new ScriptedReplica("newcomer", 3);
+        newcomer.holdings = behind;
+
+        newcomer.join();
+
+        assertThat(newcomer.lastGrant().state()).isEqualTo(ReplicaState.CATCHING_UP);
+    }
+
+    @Test
+    void aDrainReachesItsReplicaWithoutWaitingForARenewal() {
+        propose(TERM, new Command.Drain("first", true));
+        settle();
+
+        assertThat(first.lastGrant().state()).isEqualTo(ReplicaState.BENCHED);
+        assertThat(coordinator.livePeers().serving()).containsExactly("second");
+    }
+
+    @Test
+    void aSecondProcessUnderALiveNameIsToldSo() {
+        ScriptedReplica twin = new ScriptedReplica("first", 9);
+        Inbox<ToFeed> twinFeed = new Inbox<>();
+
+        twin.join();
+        subscribe(twinFeed, 9);
+
+        assertThat(twin.inbox.messages).last().isEqualTo(new ToReplica.NameInUse(TERM));
+        assertThat(twinFeed.messages).containsExactly(new ToFeed.Leading(TERM), new ToFeed.NameInUse(TERM));
+    }
+
+    @Test
+    void aRenewalThatALaterOneHasOvertakenIsIgnored() {
+        serveNext();
+        first.renewals -= 2;
+        first.holdings = null;
+
+        first.renew(false);
+
+        assertThat(coordinator.livePeers().serving()).contains("first");
+    }
+
+    @Test
+    void aNodeThatLearnsOfALaterTermOrGetsASnapshotGrantsNothingMore() {
+        coordinator.committed(new Command.BeginTerm(TERM + 1), now);
+        assertThat(coordinator.status(now).leading()).isNull();
+
+        coordinator.elected(TERM + 2);
+        settle();
+        assertThat(coordinator.status(now).leading()).isNotNull();
+        coordinator.restore(ReplicatedState.Snapshot.EMPTY, now);
+
+        assertThat(coordinator.status(now).leading()).isNull();
+    }
+
+    @Test
+    void aNewGenerationRecordsAndStartsItsSeedsLastChoiceBeforeItGrantsAnything() {
+        publish();
+        first.holdAll();
+        second.holdAll();
+
+        first.inbox.messages.clear();
+        records = 0;
+        term = Terms.of(2, 1);
+
+        coordinator.elected(term);
+        settle();
+        pass(200 * MILLISECOND, first);
+        assertThat(records).isEqualTo(1);
+        assertThat(log).doesNotContain(new Command.StartTip(term, 1));
+        assertThat(first.inbox.all(ToReplica.Grant.class)).isEmpty();
+
+        storeRecord();
+        assertThat(log).contains(new Command.StartTip(term, 1));
+        assertThat(first.lastGrant().roster().toVersion()).isGreaterThanOrEqualTo(Terms.of(2, 0));
+    }
+
+    @Test
+    void everyBlockOfAWholeBranchNeedsItsSecondCopy() {
+        BlockInfo lower = ledger.childOf(serveNext());
+        second.leave();
+        fromFeed(feed, new FromFeed.Register(lower, Placement.STAGED));
+        head = lower;
+        publish();
+        fromFeed(feed, new FromFeed.Heartbeat(List.of(head.digest())));
+        first.holdAll();
+        assertThat(chain().epoch()).isEqualTo(1);
+        assertThat(coordinator.status(now).leading().copies()).isEqualTo(new FleetStatus.Copies(1, 1, 1));
+
+        fromFeed(feed, new FromFeed.Heartbeat(List.of(lower.digest(), head.digest())));
+
+        assertThat(chain().tip().block()).isEqualTo(head);
+    }
+
+    @Test
+    void aNewLeaderForgetsTheNamesThatItsPredecessorSawGo() {
+        second.leave();
+        term = TERM + 1;
+        coordinator.elected(term);
+        settle();
+
+        pass(RosterLog.FORGET_AFTER + SECOND, first);
+
+        assertThat(coordinator.status(now).replicas())
+                .extracting(FleetStatus.Replica::id)
+                .containsExactly("first");
+    }
+
+    @Test
+    void aGatewayFollowsTheRosterThroughASnapshotUntilItsLinkCloses() {
+        Inbox<RosterUpdate> gateway = new Inbox<>();
+        coordinator.gatewayLinkOpened(gateway);
+        assertThat(gateway.last(RosterUpdate.class).changes()).hasSize(2);
+
+        coordinator.restore(ReplicatedState.Snapshot.EMPTY, now);
+        assertThat(gateway.last(RosterUpdate.class).changes()).isEmpty();
+        coordinator.gatewayLinkClosed(gateway);
+        log.forEach(command -> coordinator.committed(command, now));
+
+        assertThat(gateway.messages).hasSize(2);
+    }
+
+    @Test
+    void aFounderAsksEveryLinkedReplicaForItsChain() {
+        coordinator.deposed();
+        coordinator.replicaLinkClosed(second.inbox);
+
+        coordinator.askForChains(3, 4);
+        coordinator.fromReplica(first.inbox, new ToCoordinator.ChainOffer(StampedChain.EMPTY), now);
+
+        assertThat(first.inbox.all(ToReplica.ChainWanted.class)).containsExactly(new ToReplica.ChainWanted(3, 4));
+        assertThat(second.inbox.all(ToReplica.ChainWanted.class)).isEmpty();
+        assertThat(offers).containsExactly(StampedChain.EMPTY);
+    }
+
+    private BlockInfo serveNext() {
+        publish();
+        first.holdAll();
+        second.holdAll();
+        storeRecord();
+        prove();
+        return head;
+    }
+
+    private BlockInfo publish() {
+        head = head == null ? ledger.block(10, new Hash(0, 0, 0, 0)) : ledger.childOf(head);
+        fromFeed(feed, new FromFeed.Register(head));
+        return head;
+    }
+
+    private void subscribe(Inbox<ToFeed> link, long incarnation) {
+        coordinator.feedLinkOpened(link);
+        fromFeed(link, new FromFeed.Subscribe(new Peer("feed", PORT, PORT), incarnation));
+    }
+
+    private void fromFeed(Inbox<ToFeed> link, FromFeed message) {
+        coordinator.fromFeed(link, message, now);
+        settle();
+    }
+
+    private void storeRecord() {
+        coordinator.recordWritten(term, records, now);
+        settle();
+    }
+
+    private void prove() {
+        coordinator.polled(TipId.of(1, chain().tip()), now);
+    }
+
+    private List<Long> announced() {
+        return List.of(
+                feed.last(ToFeed.ChainChanged.class).servedEpoch(),
+                first.lastGrant().servedEpoch());
+    }
+
+    private Chain chain() {
+        return coordinator.status(now).chain();
+    }
+
+    private void pass(long nanos, ScriptedReplica... renewing) {
+        for (long end = now + nanos; now < end; ) {
+            now += 50 * MILLISECOND;
+            Stream.of(renewing).forEach(replica -> replica.renew(false));
+            coordinator.tick(now);
+            settle();
+        }
+    }
+
+    private void settle() {
+        while (!events.isEmpty()) {
+            events.remove().run();
+        }
+    }
+
+    @Override
+    public void propose(long ofTerm, Command command) {
+        events.add(() -> {
+            log.add(command);
+            coordinator.committed(command, now);
+        });
+    }
+
+    @Override
+    public void startRound(long ofTerm, long round) {
+        events.add(() -> coordinator.roundConfirmed(ofTerm, round, now));
+    }
+
+    @Override
+    public void writeRecord(long ofTerm, long number) {
+        records = number;
+    }
+
+    @Override
+    public void chainOffered(StampedChain copy) {
+        offers.add(copy);
+    }
+
+    @Override
+    public void pollTip() {}
+
+    @Override
+    public void peersChanged() {}
+
+    @Override
+    public void tipWasSlow(SlowTip account) {}
+
+    private static final class Inbox<M> implements Outbox<M> {
+        final List<M> messages = new ArrayList<>();
+
+        @Override
+        public void send(M message) {
+            messages.add(message);
+        }
+
+        <T extends M> List<T> all(Class<T> type) {
+            return messages.stream().filter(type::isInstance).map(type::cast).toList();
+        }
+
+        <T extends M> T last(Class<T> type) {
+            return all(type).getLast();
+        }
+    }
+
+    private final class ScriptedReplica {
+        final Inbox<ToReplica> inbox = new Inbox<>();
+        final String id;
+        final long incarnation;
+        long renewals;
+        Holdings holdings = new Holdings(0, 0, List.of(), true, 0);
+
+        ScriptedReplica(String id, long incarnation) {
+            this.id = id;
+            this.incarnation = incarnation;
+        }
+
+        void join() {
+            coordinator.replicaLinkOpened(inbox, now);
+            assertThat(inbox.messages).containsExactly(new ToReplica.Announce(TERM, now));
+            renew(false);
+            pass(50 * MILLISECOND);
+        }
+
+        void holdAll() {
+            List<Long> orders = chain().blocks().stream().map(Registered::order).toList();
+            holdings = new Holdings(chain().lastFork(), chain().headOrder(), orders, true, 0);
+            renew(false);
+        }
+
+        void leave() {
+            renew(true);
+            pass(50 * MILLISECOND);
+        }
+
+        void renew(boolean leaving) {
+            ToCoordinator.Hello hello = new ToCoordinator.Hello(new ReplicaAddresses(PORT, PORT, PORT));
+            coordinator.fromReplica(
+                    inbox,
+                    new ToCoordinator.Renewal(
+                            id,
+                            incarnation,
+                            term,
+                            ++renewals,
+                            now,
+                            now,
+                            chain().version(),
+                            0,
+                            holdings,
+                            null,
+                            null,
+                            hello,
+                            leaving),
+                    now);
+            settle();
+        }
+
+        ToReplica.Grant lastGrant() {
+            return inbox.last(ToReplica.Grant.class);
+        }
+    }
+}
