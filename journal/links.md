@@ -1,6 +1,7 @@
 # Links from gateways to replicas
 
-**Outcome:** one framed connection for each gateway and replica carries every call, and a poll beside each call proves its tip.
+**Outcome:** one framed connection for each gateway and replica carries every call, a poll beside each call proves its tip, and a cache and shared
+packets take 60% off what a request costs a replica.
 
 ## The problem
 
@@ -55,3 +56,55 @@ provokes a ping, so a replica that is only working is never silent for long, and
 
 The old gateway relayed a replica's event stream byte for byte, which no poll can prove. A stream is now a series of ordinary queries,
 each carrying the position that the last one returned. So each event is proved like any answer, and the stream no longer ends with its replica.
+
+## What each change gained
+
+Four replicas and a gateway on one core, on loopback, with 10,000 checked requests a second of the standard mix and 2 MB blocks. The machine was shared, at a
+load of about 20, so we compare processor time. One run of 12 s a row, and each row adds to the one before.
+
+| For each client's request | Gateway | Replicas' query threads | Packets to replicas | Wait p50; p99 |
+| --- | --- | --- | --- | --- |
+| Links, written at once | 68 µs | 55 µs | 0.90 | 1.06; 5.6 ms |
+| The cache, which answered 38% | 60 µs | 39 µs | 0.55 | 1.22; 8.8 ms |
+| One packet a tick | 50 µs | 22 µs | 0.14 | 1.13; 5.4 ms |
+
+At its highest rate, with uniform keys that the cache cannot help, the gateway took 21 to 29 µs a request where nginx as a proxy took 43 to 52, in four
+alternating rounds. About 60% of that is the kernel, and no Java method has over 4%.
+
+One replica on one core, importing 25 MB blocks behind a gateway, spent 26% of the core on queries at 30,000 requests a second. At 50,000 the gateway's two
+cores, which other work shared, ran out first; the replica was at 32% with 2 MB blocks. So we have no passing run at 50,000.
+
+**The cache** is the replica's own cache of history pages, put to a second use. It takes an answer at its second miss, which keeps the keys that never come again out of it.
+It adds nothing to the proof: a cached request waits for its own poll, and is answered from the entry for the tip that the poll found. We had planned a rule that
+sends a key seen in the last second to any replica, to spare the owner of a hot account. The cache made it needless, since that owner now gets two calls a tip.
+
+**Which calls share a packet.** A tick for each link gains little in a large fleet, since a link that carries 25 calls a second never has two in a millisecond.
+So calls that any replica can answer join the packet that was begun last. That makes one packet a tick at any fleet size.
+
+## Wrong guesses
+
+**That a tick is free.** Every answer waits for a poll, and polls are a tick apart, so we first held every call for the next tick. On 40 real machines the p50 was 3.3 ms and
+the p99 10 to 13, against 1.6 and 5.2 for a bare server. The tick's half millisecond is hidden in the median, but not in the p99: a hedge goes at twice the median
+attempt and then waits for a tick itself, so the slowest requests pay it three times. And at 450 requests a second, sharing packets saves a replica about 80 of them
+a second, or half a percent of its core. So ticks now begin only when a gateway's thread or a replica is busy. A cached `/v1/tip`, which waits for nothing but its poll,
+took between 2 and 5 ms for 86% of requests in that run, so the poll is now the larger part of the gap.
+
+**That a late call means a stalled replica.** When the first segment was evicted on those machines, old history was slow everywhere, and hedges were 30% of all calls. Each made a
+second replica fetch the same history. A replica that has answered a later call on the link has not stalled, so such a call is now left alone for 250 ms.
+
+**That a search from a random place is a fair draw.** It gives the replica after a run of unusable ones all of their calls, and forty newcomers sort next to each other.
+
+## The collectors, on one core
+
+Three replicas side by side in one fleet, each on one core, with 25 MB blocks and 450 requests a second each, for their first three minutes:
+
+| Replica | Processor time | Pauses after 20 s: in all; over 2 ms; longest | Resident memory |
+| --- | --- | --- | --- |
+| **Serial collector** (kept) | 46 s, of which the optimising compiler 14 | 259 ms; 46; 13 ms | 0.39 GB |
+| ZGC | 51 s | 62 ms; 4; 20 ms | 1.23 GB |
+| Serial, and no optimising compiler | 55 s, of which the relay 26 instead of 6 | 205 ms; 40; 11 ms | 0.35 GB |
+
+The serial collector's pauses are 0.2% of the time, and a gateway hedges them. ZGC would take a fifth of the machine's memory from the page cache, which holds the history. Without the
+optimising compiler, queries cost no more at this rate, since cold processor caches set their cost, but the relay costs four times as much, presumably in its digests.
+
+The gateway keeps ZGC. The serial collector took 19 to 30 µs a request against 21 to 29, and paused for 2 to 3 ms twice a second, which no hedge can hide.

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.admission.Refusals;
@@ -29,6 +30,8 @@ final class OffloadedCall extends ReadMeter {
 
     /** A cheap call that runs so far past its deadline is not waiting for the processor or the network. */
     private static final long HUNG_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long LEAST_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A byte of JSON-RPC asks for about as much work as reading this many. */
     private static final int RPC_BODY_WEIGHT = 4;
@@ -98,8 +101,13 @@ final class OffloadedCall extends ReadMeter {
         if (decided || !recipient.isWaiting()) {
             throw new CancellationException();
         }
-        if (readBytes.addAndGet(bytes) > CostlyCallException.CHEAP_BYTES
-                && !isCostly(Objects.requireNonNull(turn).workers())) {
+        if (isCostly(Objects.requireNonNull(turn).workers())) {
+            long delayNanos = source.costlyPace.delayNanos(bytes, System.nanoTime());
+            // A shorter debt is left for a later read, which saves thousands of sleeps.
+            if (delayNanos > LEAST_SLEEP_NANOS) {
+                LockSupport.parkNanos(delayNanos);
+            }
+        } else if (readBytes.addAndGet(bytes) > CostlyCallException.CHEAP_BYTES) {
             throw new CostlyCallException();
         }
     }

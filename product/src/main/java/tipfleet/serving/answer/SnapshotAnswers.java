@@ -83,6 +83,7 @@ final class SnapshotAnswers {
             recipient.refused(source.failed(e));
             return;
         }
+        source.costlyPace.answeredCheapCall();
         remember(call, admitted, outcome.answer());
         deliver(recipient, outcome.tip(), outcome.answer());
     }

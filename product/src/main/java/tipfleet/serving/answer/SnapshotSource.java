@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.serving.admission.CostlyPace;
 import tipfleet.serving.admission.DiskWatch;
 import tipfleet.serving.admission.ImportsFirst;
 import tipfleet.serving.admission.Refusals;
@@ -38,6 +39,7 @@ public final class SnapshotSource {
     /** Each may hold the largest answer. */
     final Workers costly = Workers.threads(2, LowPriority.threads("costly", COSTLY_NICE));
 
+    final CostlyPace costlyPace = new CostlyPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     final AtomicInteger hungReads = new AtomicInteger();
 
     private final Duration queueDelay;
