@@ -8,7 +8,7 @@ import tipfleet.storage.store.StoredTransaction;
 
 /**
  * Writes the items that one block's transactions give. A client cannot ask for less than a block, so when such a call has
- * the request to itself, it has no limit of size and is sent in {@link Part}s.
+ * the request to itself, it has no limit of size and is sent in {@link ResultPart}s.
  *
  * <p>A later part runs the same call again. When that comes to its scan, all that it has written is dropped, since the
  * client has it, and the scan starts at the part's transaction.
@@ -18,11 +18,11 @@ final class BlockScan {
     private static final int LATER_PART_BYTES = 4 << 20;
 
     private final ChainView chain;
-    private final Results results;
+    private final ResultBuffer results;
     private final boolean inParts;
-    private final @Nullable Part resumed;
+    private final @Nullable ResultPart resumed;
 
-    BlockScan(ChainView chain, Results results, boolean inParts, @Nullable Part resumed) {
+    BlockScan(ChainView chain, ResultBuffer results, boolean inParts, @Nullable ResultPart resumed) {
         this.chain = chain;
         this.results = results;
         this.inParts = inParts;
@@ -42,11 +42,11 @@ final class BlockScan {
             results.json.truncate(0);
         }
         int start = results.json.length();
-        int partBytes = resumed == null ? Results.MAX_BYTES : LATER_PART_BYTES;
+        int partBytes = resumed == null ? ResultBuffer.MAX_BYTES : LATER_PART_BYTES;
         chain.forEachTransactionUncounted(block, slices, resumed == null ? 0 : resumed.firstIndex(), stored -> {
             // A part ends only after an item, so the next may begin with a comma.
             if (results.json.length() - start >= partBytes) {
-                throw new Part.Ended(new Part(BlockName.of(block), stored.index()));
+                throw new ResultPart.Ended(new ResultPart(BlockName.of(block), stored.index()));
             }
             items.accept(stored);
         });

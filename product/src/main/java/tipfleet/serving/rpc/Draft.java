@@ -15,7 +15,7 @@ final class Draft {
     private static final int MOST_BYTES = 4 << 20;
 
     final ChainView chain;
-    final Results results = new Results();
+    final ResultBuffer results = new ResultBuffer();
 
     private Draft(ChainView request) {
         this.chain = request.withFreshBudgets();
@@ -27,7 +27,7 @@ final class Draft {
     static <T> void each(
             List<T> steps,
             ChainView chain,
-            Results results,
+            ResultBuffer results,
             BiConsumer<T, Draft> write,
             BiConsumer<T, @Nullable Draft> use) {
         for (int from = 0; from < steps.size(); from += OverlappedReads.AT_ONCE) {
@@ -52,7 +52,7 @@ final class Draft {
     }
 
     /** Adds what it wrote and read to the request's, if that fits. A list's items may need a comma before them. */
-    boolean tryAddTo(ChainView request, Results to, boolean listItems) {
+    boolean tryAddTo(ChainView request, ResultBuffer to, boolean listItems) {
         // A shape asks for room before it writes, and for at most twice what it has read.
         if (!request.hasRoomFor(chain) || !to.hasRoom(results.json.length() + 2L * MOST_BYTES)) {
             return false;

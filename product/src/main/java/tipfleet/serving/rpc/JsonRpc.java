@@ -27,11 +27,11 @@ public final class JsonRpc implements RpcHandler {
         if (position.startsWith(SubscriptionTurn.PREFIX)) {
             return SubscriptionTurn.answer((Call) request.entries().getFirst(), position, admitted);
         }
-        Part part = position.startsWith(Part.PREFIX) ? Part.parse(position) : null;
+        ResultPart part = position.startsWith(ResultPart.PREFIX) ? ResultPart.parse(position) : null;
         if (part != null && !part.block().isOnChain(admitted.snapshot())) {
             return UNFINISHED;
         }
-        Replies replies = new Replies(request.batch());
+        RpcReplies replies = new RpcReplies(request.batch());
         ChainView chain = new ChainView(
                 admitted,
                 part == null ? null : admitted.snapshot().block(part.block().height()));
@@ -39,7 +39,7 @@ public final class JsonRpc implements RpcHandler {
         try {
             Reply reply = answer(request, chain, scan, replies);
             return part != null && replies.hasFailure() ? UNFINISHED : reply;
-        } catch (Part.Ended ended) {
+        } catch (ResultPart.Ended ended) {
             return new Reply(
                     Status.PARTIAL.code,
                     true,
@@ -47,7 +47,7 @@ public final class JsonRpc implements RpcHandler {
         }
     }
 
-    private static Reply answer(Request request, ChainView chain, BlockScan scan, Replies replies) {
+    private static Reply answer(Request request, ChainView chain, BlockScan scan, RpcReplies replies) {
         List<Entry> entries = request.entries().stream()
                 .filter(entry -> !entry.isNotification())
                 .toList();
@@ -79,7 +79,7 @@ public final class JsonRpc implements RpcHandler {
     public byte[] refuse(byte[] body, String message) {
         Request request = Request.parse(body);
         RpcException refusal = new RpcException(REFUSED, message);
-        Replies replies = new Replies(request.batch());
+        RpcReplies replies = new RpcReplies(request.batch());
         for (Entry entry : request.entries()) {
             if (!entry.isNotification()) {
                 replies.error(entry.id(), refusal);

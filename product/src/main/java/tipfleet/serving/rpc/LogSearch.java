@@ -18,11 +18,11 @@ final class LogSearch {
 
     private final LogFilter filter;
     private final ChainView chain;
-    private final Results results;
+    private final ResultBuffer results;
     private final BlockScan scan;
     private final Shapes shapes;
 
-    LogSearch(LogFilter filter, ChainView chain, Results results, BlockScan scan) {
+    LogSearch(LogFilter filter, ChainView chain, ResultBuffer results, BlockScan scan) {
         this.scan = scan;
         this.filter = filter;
         this.chain = chain;

@@ -30,7 +30,7 @@ final class Methods {
     private static final int HASH_BYTES = "\"0x\",".length() + 2 * Hash.BYTES;
 
     private final ChainView chain;
-    private final Results results;
+    private final ResultBuffer results;
     private final JsonOut json;
     private final BlockScan scan;
     private final Shapes shapes;
@@ -38,7 +38,7 @@ final class Methods {
     /** Whether the request has only one call. */
     private final boolean alone;
 
-    Methods(ChainView chain, Results results, BlockScan scan, boolean alone) {
+    Methods(ChainView chain, ResultBuffer results, BlockScan scan, boolean alone) {
         this.scan = scan;
         this.chain = chain;
         this.results = results;

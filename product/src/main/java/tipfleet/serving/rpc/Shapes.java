@@ -46,10 +46,10 @@ final class Shapes {
             "type gasUsed cumulativeGasUsed effectiveGasPrice contractAddress logsBloom");
     private static final Names LOG = new Names(TransactionExtras.DERIVED_IN_LOG, "");
 
-    private final Results results;
+    private final ResultBuffer results;
     private final JsonOut json;
 
-    Shapes(Results results) {
+    Shapes(ResultBuffer results) {
         this.results = results;
         this.json = results.json;
     }

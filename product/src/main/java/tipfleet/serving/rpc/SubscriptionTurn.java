@@ -29,7 +29,7 @@ final class SubscriptionTurn {
     private final Admitted at;
     private final Snapshot snapshot;
     private final ChainView chain;
-    private final Results results = new Results();
+    private final ResultBuffer results = new ResultBuffer();
     private final JsonOut json = results.json;
     private final Shapes shapes = new Shapes(results);
 
@@ -59,7 +59,7 @@ final class SubscriptionTurn {
         try {
             return new SubscriptionTurn(call, words[1], at).from(Trail.parse(words[2]), call);
         } catch (RpcException e) {
-            Replies replies = new Replies(false);
+            RpcReplies replies = new RpcReplies(false);
             replies.error(call.id(), e);
             return new Reply(Status.OK.code, true, replies.finish());
         }
@@ -69,7 +69,7 @@ final class SubscriptionTurn {
         BlockHeader tip = snapshot.header();
         BlockName last = BlockName.of(tip);
         if (trail == null) {
-            Replies reply = new Replies(false);
+            RpcReplies reply = new RpcReplies(false);
             reply.result(call, () -> reply.results.json.text(id));
             json.raw(reply.finish()).raw("\n");
         } else {

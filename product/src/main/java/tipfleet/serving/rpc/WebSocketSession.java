@@ -168,7 +168,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void reply(Request.Call call, BooleanSupplier result) {
-        Replies replies = new Replies(false);
+        RpcReplies replies = new RpcReplies(false);
         replies.result(call, () -> replies.results.json.raw(Boolean.toString(result.getAsBoolean())));
         send(ByteBuffer.wrap(replies.finish()));
     }

@@ -28,11 +28,11 @@ public final class BlockFile {
     private static final int USUAL_ETHEREUM_BYTES = 4096;
 
     private final BlockInfo info;
-    private final Frames frames;
+    private final FrameReader frames;
 
     public BlockFile(BlockInfo info, ByteSource source) {
         this.info = info;
-        this.frames = new Frames(source, info.hash(), info.sizeBytes());
+        this.frames = new FrameReader(source, info.hash(), info.sizeBytes());
     }
 
     /** Makes a result from a transaction and its index in the block. */
@@ -61,7 +61,7 @@ public final class BlockFile {
 
     /** The same, for a file of that size anywhere. */
     public static BlockHeader header(ByteSource file, long sizeBytes, Hash hash) throws IOException {
-        return layout(new Frames(file, hash, sizeBytes)).header();
+        return layout(new FrameReader(file, hash, sizeBytes)).header();
     }
 
     /** Describes the file of a block of which only the hash and digest are known. Checks only its first frame. */
@@ -161,7 +161,7 @@ public final class BlockFile {
             sorted.add(Fields.getState(entry.state(), entry.address()));
         }
         Layout layout = layout();
-        ByteBuffer order = frames.read(layout.accountOrder(), Frames.OVERHEAD);
+        ByteBuffer order = frames.read(layout.accountOrder(), FrameReader.OVERHEAD);
         Account[] published = new Account[sorted.size()];
         for (Account account : sorted) {
             published[layout.version() == 1 ? order.getInt() : (int) Fields.getVarint(order, "place")] = account;
@@ -169,7 +169,7 @@ public final class BlockFile {
         return Arrays.asList(published);
     }
 
-    Frames frames() {
+    FrameReader frames() {
         return frames;
     }
 
@@ -181,7 +181,7 @@ public final class BlockFile {
         return layout;
     }
 
-    private static Layout layout(Frames frames) throws IOException {
+    private static Layout layout(FrameReader frames) throws IOException {
         return Layout.read(frames.read(0, Layout.FRAME_BYTES));
     }
 }

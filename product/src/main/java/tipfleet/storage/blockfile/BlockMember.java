@@ -45,7 +45,7 @@ public final class BlockMember {
     static final int LARGEST_OVERHEAD = PREFIX_BYTES + 2 * MOST_KEYS + Long.BYTES;
 
     /** Stands for "some log", so that a search with no conditions can skip a block too. */
-    private static final long ANY_LOG = Mix.fold(0, -1);
+    private static final long ANY_LOG = Murmur.fold(0, -1);
 
     private final JsonSpan json;
     private final @Nullable Filter logs;
@@ -78,13 +78,13 @@ public final class BlockMember {
 
     /** What the filter holds for a log with that text in that field. Hex of either case gives the same key. */
     public static long key(int field, String text) {
-        long key = Mix.fold(field, text.length());
+        long key = Murmur.fold(field, text.length());
         for (int from = 0; from < text.length(); from += Long.BYTES) {
             long word = 0;
             for (int at = from; at < Math.min(from + Long.BYTES, text.length()); at++) {
                 word = word << Byte.SIZE | ((text.charAt(at) | 0x20) & 0xFF);
             }
-            key = Mix.fold(key, word);
+            key = Murmur.fold(key, word);
         }
         return key;
     }
@@ -165,6 +165,6 @@ public final class BlockMember {
     }
 
     private static long inSlice(long key, int slice) {
-        return Mix.fold(key, 1 + slice);
+        return Murmur.fold(key, 1 + slice);
     }
 }

@@ -29,18 +29,19 @@ public final class EncodedTransaction {
 
     EncodedTransaction(int position, ByteBuffer payload) {
         this.position = position;
-        this.frameBytes = Frames.frameBytes(payload);
+        this.frameBytes = FrameReader.frameBytes(payload);
         this.index = (int) Fields.getVarint(payload, "index");
         this.bytes = payload;
     }
 
-    static EncodedTransaction read(Frames frames, int position) throws IOException {
+    static EncodedTransaction read(FrameReader frames, int position) throws IOException {
         return new EncodedTransaction(position, frames.read(position, USUAL_FRAME_BYTES));
     }
 
     /** Checks the bytes that were read from that position of that block's file, in either format. */
     public static EncodedTransaction ofFrame(Hash block, int position, byte[] frame) throws DamagedFileException {
-        return new EncodedTransaction(position, Frames.payload(ByteBuffer.wrap(frame), Frames.salt(block), position));
+        return new EncodedTransaction(
+                position, FrameReader.payload(ByteBuffer.wrap(frame), FrameReader.salt(block), position));
     }
 
     /** Its place in the block's list. */

@@ -16,12 +16,12 @@ import tipfleet.protocol.ledger.Hash;
 final class Format1Index implements BlockIndex {
     static final int HISTORY_KEY_BYTES = Address.BYTES + Integer.BYTES;
 
-    private final Frames frames;
+    private final FrameReader frames;
     private final Table accounts;
     private final Table history;
     private final Table transactions;
 
-    Format1Index(Frames frames, Layout layout, IntFunction<ByteBuffer> memory) throws IOException {
+    Format1Index(FrameReader frames, Layout layout, IntFunction<ByteBuffer> memory) throws IOException {
         this.frames = frames;
         accounts = new Table(frames, layout.accounts(), Address.BYTES, Address.BYTES, memory);
         history = new Table(frames, layout.history(), Address.BYTES, HISTORY_KEY_BYTES, memory);

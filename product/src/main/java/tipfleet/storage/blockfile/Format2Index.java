@@ -21,14 +21,14 @@ final class Format2Index implements BlockIndex {
 
     static final int HAS_STATE = 1;
 
-    private final Frames frames;
+    private final FrameReader frames;
     private final Table accounts;
     private final HashIndex transactions;
 
-    Format2Index(Frames frames, Layout layout, IntFunction<ByteBuffer> memory) throws IOException {
+    Format2Index(FrameReader frames, Layout layout, IntFunction<ByteBuffer> memory) throws IOException {
         this.frames = frames;
         accounts = new Table(frames, layout.accounts(), Address.BYTES, Address.BYTES, memory);
-        ByteBuffer checked = frames.read(layout.transactions(), Frames.OVERHEAD);
+        ByteBuffer checked = frames.read(layout.transactions(), FrameReader.OVERHEAD);
         transactions = new HashIndex(frames, memory.apply(checked.remaining()).put(checked));
     }
 

@@ -3,7 +3,7 @@ package tipfleet.storage.blockfile;
 import java.nio.ByteBuffer;
 import tipfleet.protocol.ledger.Hash;
 
-/** Builds a block file's {@link Frames} in memory. */
+/** Builds, in memory, the frames that a {@link FrameReader} reads. */
 final class FrameWriter {
     private final ByteBuffer out;
     private final long salt;
@@ -11,7 +11,7 @@ final class FrameWriter {
 
     FrameWriter(ByteBuffer out, Hash block) {
         this.out = out;
-        this.salt = Frames.salt(block);
+        this.salt = FrameReader.salt(block);
     }
 
     long salt() {
@@ -31,11 +31,11 @@ final class FrameWriter {
 
     /** The same for a payload of a known size, with a short length if that can hold it. */
     ByteBuffer begin(int payloadBytes) {
-        if (payloadBytes >= Frames.SHORT) {
+        if (payloadBytes >= FrameReader.SHORT) {
             return begin();
         }
         start = out.position();
-        return out.putShort((short) (Frames.SHORT + payloadBytes));
+        return out.putShort((short) (FrameReader.SHORT + payloadBytes));
     }
 
     /** Ends the frame, and returns its position. */
@@ -44,7 +44,7 @@ final class FrameWriter {
         if (out.get(start) >= 0) {
             out.putInt(start, length - Integer.BYTES);
         }
-        out.putInt(Frames.checksum(out.array(), out.arrayOffset() + start, length, salt, start));
+        out.putInt(FrameReader.checksum(out.array(), out.arrayOffset() + start, length, salt, start));
         return start;
     }
 }

@@ -22,14 +22,14 @@ final class HashIndex {
     private static final int MEAN_BUCKET = 8;
     private static final int ENTRY_BYTES = Short.BYTES + Integer.BYTES;
 
-    private final Frames frames;
+    private final FrameReader frames;
     private final ByteBuffer bytes;
     private final int buckets;
 
     /** A look-up asks every recent block, and all but one say no. This says so with one cache miss and no branches. */
     private final Filter filter;
 
-    HashIndex(Frames frames, ByteBuffer bytes) {
+    HashIndex(FrameReader frames, ByteBuffer bytes) {
         this.frames = frames;
         this.bytes = bytes;
         buckets = bytes.getInt(0);
@@ -94,7 +94,7 @@ final class HashIndex {
 
     /** Whoever writes a transaction cannot know its block's hash, and so cannot aim many at one bucket. */
     private static long salted(long salt, long fingerprint) {
-        return Mix.fold(salt, fingerprint);
+        return Murmur.fold(salt, fingerprint);
     }
 
     private static int bucket(long salted, int buckets) {

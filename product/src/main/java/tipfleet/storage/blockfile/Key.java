@@ -24,11 +24,11 @@ public final class Key {
 
     /** Every byte counts: publishers' hashes and addresses need not be random. */
     static long fingerprint(Hash hash) {
-        return Mix.fold(Mix.fold(Mix.fold(Mix.fold(0, hash.w0()), hash.w1()), hash.w2()), hash.w3());
+        return Murmur.fold(Murmur.fold(Murmur.fold(Murmur.fold(0, hash.w0()), hash.w1()), hash.w2()), hash.w3());
     }
 
     static long fingerprint(Address address) {
-        return Mix.fold(Mix.fold(Mix.fold(0, address.w0()), address.w1()), address.w2());
+        return Murmur.fold(Murmur.fold(Murmur.fold(0, address.w0()), address.w1()), address.w2());
     }
 
     long fingerprint() {

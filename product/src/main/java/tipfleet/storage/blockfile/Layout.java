@@ -19,7 +19,7 @@ import tipfleet.runtime.os.SetupException;
  */
 record Layout(
         int version, BlockHeader header, int ethereum, int accountOrder, int accounts, int history, int transactions) {
-    static final int FRAME_BYTES = Frames.OVERHEAD + 7 * Integer.BYTES + Fields.HEADER_BYTES;
+    static final int FRAME_BYTES = FrameReader.OVERHEAD + 7 * Integer.BYTES + Fields.HEADER_BYTES;
 
     /** "TFBF". */
     private static final int MAGIC = 0x54464246;

@@ -9,9 +9,9 @@ import java.nio.ByteBuffer;
  *
  * @param start the position of its first frame
  */
-record PositionList(Frames frames, int start, int count) {
+record PositionList(FrameReader frames, int start, int count) {
     private static final int GROUP_POSITIONS = 64;
-    private static final int GROUP_BYTES = Frames.OVERHEAD + GROUP_POSITIONS * Integer.BYTES;
+    private static final int GROUP_BYTES = FrameReader.OVERHEAD + GROUP_POSITIONS * Integer.BYTES;
 
     static int size(int count) {
         return Math.ceilDiv(count, GROUP_POSITIONS) * GROUP_BYTES;

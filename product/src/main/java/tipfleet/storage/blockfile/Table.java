@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Table {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private final Frames frames;
+    private final FrameReader frames;
     private final int nameBytes;
     private final int keyBytes;
 
@@ -29,7 +29,7 @@ final class Table {
 
     private final Filter filter;
 
-    Table(Frames frames, int directoryPosition, int nameBytes, int keyBytes, IntFunction<ByteBuffer> memory)
+    Table(FrameReader frames, int directoryPosition, int nameBytes, int keyBytes, IntFunction<ByteBuffer> memory)
             throws IOException {
         this.frames = frames;
         this.nameBytes = nameBytes;
@@ -40,10 +40,11 @@ final class Table {
         filter = new Filter(directory.position(firstKeyAt(pageCount)));
     }
 
-    /** Visits the pages of the table with that directory, as {@link Frames#scanInPlace} does. */
-    static void scanPages(Frames frames, int directoryPosition, ByteBuffer buffer, Frames.Visitor visitor)
+    /** Visits the pages of the table with that directory, as {@link FrameReader#scanInPlace} does. */
+    static void scanPages(FrameReader frames, int directoryPosition, ByteBuffer buffer, FrameReader.Visitor visitor)
             throws IOException {
-        ByteBuffer directory = frames.read(directoryPosition, Frames.OVERHEAD).slice();
+        ByteBuffer directory =
+                frames.read(directoryPosition, FrameReader.OVERHEAD).slice();
         int end = directory.getInt((1 + directory.getInt(0)) * Integer.BYTES);
         frames.scanInPlace(directory.getInt(Integer.BYTES), end, buffer, visitor);
     }

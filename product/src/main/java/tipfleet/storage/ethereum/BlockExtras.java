@@ -23,11 +23,6 @@ public record BlockExtras(JsonNode chainId, JsonNode header) {
         return new BlockExtras(header.stringNode(Quantity.format(chainId)), header);
     }
 
-    public static BlockExtras read(Bytes member) {
-        JsonNode json = JsonMapper.shared().readTree(member.array());
-        return new BlockExtras(json.path("chainId"), json.path("header"));
-    }
-
     public Bytes toBytes() {
         ObjectNode json = JsonMapper.shared().createObjectNode().set("chainId", chainId);
         return Bytes.wrap(JsonMapper.shared().writeValueAsBytes(json.set("header", header)));

@@ -22,10 +22,10 @@ import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
-import tipfleet.storage.ethereum.BlockExtras;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What anvil cannot show: withdrawals, uncles, rewards, blobs and old receipts. {@code LyingNodeIT} has the rest. */
@@ -122,7 +122,11 @@ class BranchReaderTest {
         byte[] encoded =
                 Rlp.list(seal(block), Rlp.list(Rlp.bytes(envelope())), Rlp.list(seal(uncle)), Rlp.list(WITHDRAWAL));
 
-        assertThat(ReplyFields.number(BlockExtras.read(read(hash).ethereum()).header(), "size"))
+        assertThat(ReplyFields.number(
+                        JsonMapper.shared()
+                                .readTree(read(hash).ethereum().array())
+                                .get("header"),
+                        "size"))
                 .isEqualTo(encoded.length);
     }
 

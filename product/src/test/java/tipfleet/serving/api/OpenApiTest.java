@@ -10,6 +10,7 @@ import static tipfleet.serving.api.Sample.B9;
 import static tipfleet.serving.api.Sample.WITH_LOGS;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,8 @@ import tipfleet.serving.admission.ManualGate.Mode;
 import tipfleet.serving.api.Cursor.ListName;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** The query port sends what docs/openapi.yaml says, and everything that it says. */
 class OpenApiTest {
@@ -115,6 +118,14 @@ class OpenApiTest {
 
         replica.server.close();
         api.checkSchema("Refusal", stream.event().get("data"));
+    }
+
+    /** Generators drop one or the other, and their clients then return empty objects. */
+    @Test
+    void noSchemaHasBothAReferenceAndProperties() {
+        JsonNode document = new YAMLMapper().readTree(Path.of("docs/openapi.yaml"));
+
+        assertThat(document.findParents("$ref")).isNotEmpty().noneMatch(schema -> schema.has("properties"));
     }
 
     @Test

@@ -111,7 +111,7 @@ class EnvelopeTest {
         Reply reply = rpc.post(batchOf(60, request("eth_getBlockByNumber", "'latest',true")));
 
         JsonNode replies = JSON.readTree(reply.body());
-        assertThat(reply.body().length).isLessThan(Results.MAX_BYTES + 20_000);
+        assertThat(reply.body().length).isLessThan(ResultBuffer.MAX_BYTES + 20_000);
         assertThat(replies).hasSize(60);
         assertThat(replies.get(0).at("/result/transactions")).hasSize(1_000);
         assertThat(replies.get(59).at("/error/code").intValue()).isEqualTo(-32003);

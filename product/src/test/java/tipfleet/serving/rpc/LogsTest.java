@@ -153,7 +153,7 @@ class LogsTest {
 
     @Test
     void aResultOverTheLimitFailsInTheWordsThatMakeIndexersSplitTheirRange() {
-        Transaction large = withLogs(4, "{'data':'0x" + "0".repeat(Results.MAX_BYTES / 2) + "'}");
+        Transaction large = withLogs(4, "{'data':'0x" + "0".repeat(ResultBuffer.MAX_BYTES / 2) + "'}");
         rpc.add("{}", List.of(large)).add("{}", List.of(large));
         String search = request("eth_getLogs", "{'fromBlock':'0x64'}");
 

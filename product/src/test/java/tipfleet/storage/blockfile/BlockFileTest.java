@@ -245,7 +245,7 @@ class BlockFileTest {
         EncodedBlock encoded = EncodedBlock.of(paymentsBetweenStrangers(1));
         ByteBuffer later = ByteBuffer.allocate(Layout.FRAME_BYTES);
         FrameWriter frames = new FrameWriter(later, encoded.info().hash());
-        frames.begin().put(encoded.bytes().slice(Integer.BYTES, Layout.FRAME_BYTES - Frames.OVERHEAD));
+        frames.begin().put(encoded.bytes().slice(Integer.BYTES, Layout.FRAME_BYTES - FrameReader.OVERHEAD));
         later.putInt(2 * Integer.BYTES, 3);
         frames.end();
         Path file = Files.write(folder.resolve("later"), later.array());

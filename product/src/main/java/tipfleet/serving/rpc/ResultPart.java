@@ -7,24 +7,24 @@ import tipfleet.serving.api.BlockName;
  * Where a result that is sent in parts goes on: at this transaction of this block. The block is named by its hash, so
  * later parts agree with the first from any tip that still has it, even if the call said "latest".
  */
-record Part(BlockName block, int firstIndex) {
+record ResultPart(BlockName block, int firstIndex) {
     static final String PREFIX = "part ";
 
     /** Thrown to end a part, through the code that was writing it. */
     static final class Ended extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        final transient Part next;
+        final transient ResultPart next;
 
-        Ended(Part next) {
+        Ended(ResultPart next) {
             super(null, null, false, false);
             this.next = next;
         }
     }
 
-    static Part parse(String position) {
+    static ResultPart parse(String position) {
         String[] words = position.split(" ", -1);
-        return new Part(Objects.requireNonNull(BlockName.parse(words[1])), Integer.parseInt(words[2]));
+        return new ResultPart(Objects.requireNonNull(BlockName.parse(words[1])), Integer.parseInt(words[2]));
     }
 
     @Override

@@ -8,14 +8,14 @@ import tools.jackson.databind.json.JsonMapper;
  * The body of one response. A result that fails midway is replaced by its error. Replies have only the members that
  * JSON-RPC 2.0 defines, since strict clients reject any other; the response's headers name the block.
  */
-final class Replies {
-    final Results results = new Results();
+final class RpcReplies {
+    final ResultBuffer results = new ResultBuffer();
 
     private final JsonOut json = results.json;
     private final boolean batch;
     private boolean failed;
 
-    Replies(boolean batch) {
+    RpcReplies(boolean batch) {
         this.batch = batch;
     }
 

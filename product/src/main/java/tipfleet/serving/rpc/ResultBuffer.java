@@ -8,7 +8,7 @@ import tipfleet.serving.api.JsonOut;
  * Where the results of one request are written, and the bound on their size. What was written and then taken back still
  * counts, so that a batch cannot have the same megabytes made a thousand times.
  */
-final class Results {
+final class ResultBuffer {
     static final int MAX_BYTES = 16 << 20;
 
     /** A call that has the request to itself may fetch any one transaction, whose data can take 32 MiB as hex. */

@@ -13,7 +13,7 @@ import tipfleet.runtime.os.ReadMeter;
  * <p>Every read copies a frame to the heap and checks the copy, so no later change to the file can reach an answer. The
  * checksum is bound to the block and the position, so good bytes in the wrong place fail it too.
  */
-final class Frames {
+final class FrameReader {
     /** The length and checksum of a frame with a long length. */
     static final int OVERHEAD = 2 * Integer.BYTES;
 
@@ -27,7 +27,7 @@ final class Frames {
     private final long fileBytes;
     private final long salt;
 
-    Frames(ByteSource source, Hash block, long fileBytes) {
+    FrameReader(ByteSource source, Hash block, long fileBytes) {
         this.source = source;
         this.fileBytes = fileBytes;
         this.salt = salt(block);
@@ -47,7 +47,7 @@ final class Frames {
     static int checksum(byte[] bytes, int start, int length, long salt, int position) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, start, length);
-        return (int) (crc.getValue() ^ Mix.fold(salt, position));
+        return (int) (crc.getValue() ^ Murmur.fold(salt, position));
     }
 
     /**

@@ -1,8 +1,8 @@
 package tipfleet.storage.blockfile;
 
 /** The 64-bit finalizer of MurmurHash3. Part of the file format: filters and checksums depend on it. */
-final class Mix {
-    private Mix() {}
+final class Murmur {
+    private Murmur() {}
 
     /** Folds one word into a running value. Each input bit flips each output bit about half the time. */
     static long fold(long state, long word) {
