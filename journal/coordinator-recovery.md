@@ -106,10 +106,13 @@ whole file anew. That needs more room than an append, so a nearly full disk does
 ## Evidence
 
 - **Models.** With three nodes, one block and two foundings, the rule holds in 0.4 to 6.9 million states for each kind of fault; with
-  polls in up to 2.4 million; with twins in up to 8.8 million. All 34 flaws of these three models are caught.
-- **The whole fleet, simulated.** `scripts/simulate recoveries 2000` runs the real log under real replica sessions, pollers and leader:
-  8,000 runs in four trials, two of them 0.4.0's rollback workloads on default settings, broke no promise. Eight bugs planted in the
+  polls in up to 2.4 million; with twins in up to 8.8 million. All 34 flaws of these three models are caught. Seven larger runs,
+  with a second term, block or backup and up to 32 million states, hold too. The other large bounds were last run before the change to
+  the ranking of chains.
+- **The whole fleet, simulated.** `scripts/simulate recoveries 3000` runs the real log under real replica sessions, pollers and leader:
+  12,000 runs in four trials, two of them 0.4.0's rollback workloads on default settings, broke no promise. Eight bugs planted in the
   recovery code are caught.
+- **The log alone.** `RandomFaultsTest` lost nothing that was owed in 300 seeds at each of its eight settings.
 - **Real processes.** [The coordinator's page](../docs/coordinator.md#what-recovery-costs) has the costs. Of a restart's 3.4 s, two are the
   wait for replicas, and most of the rest is links being made and the first election.
 - **Wrong guess:** that an upgraded fleet could be restored from the archive as soon as its blocks were there. 0.4.0's log keeps only the
