@@ -23,6 +23,7 @@ import tipfleet.storage.run.SizedRun;
  */
 final class Refiller {
     private static final int DOWNLOADS_AT_ONCE = 3;
+    private static final long BATCH_BYTES = 8 << 20;
 
     /** The cache's limit moves without notice, so a plan is made again after this long even if nothing else has changed. */
     private static final long REPLAN_NANOS = 10_000_000_000L;
@@ -71,6 +72,11 @@ final class Refiller {
                 || (!toDownload.isEmpty() && toDownload.getFirst().tier() == Retention.EVERYONE);
     }
 
+    /** Whether the next parts are ones for which the gateway sends queries here. */
+    boolean lacksFirstOwned() {
+        return !toDownload.isEmpty() && toDownload.getFirst().tier() == Retention.FIRST_OWNER;
+    }
+
     TaskStep step(Catalog catalog, Duties duties) throws IOException {
         Basis now = new Basis(
                 catalog, duties, tools.local().changes(), tools.timing().clock().getAsLong() / REPLAN_NANOS);
@@ -97,7 +103,9 @@ final class Refiller {
     private List<Part> nextBatch() {
         List<Part> batch = new ArrayList<>();
         long bytes = 0;
-        while (batch.size() < 4 * DOWNLOADS_AT_ONCE && !toDownload.isEmpty()) {
+        while (batch.size() < 4 * DOWNLOADS_AT_ONCE
+                && (bytes < BATCH_BYTES || batch.size() < DOWNLOADS_AT_ONCE)
+                && !toDownload.isEmpty()) {
             Wanted next = toDownload.removeFirst();
             if (!tools.local().has(next.part()) && !fetched.contains(next.part())) {
                 bytes += next.bytes();
@@ -138,7 +146,7 @@ final class Refiller {
                 .sorted(Comparator.comparingLong(each -> -each.run().last()))
                 .toList()) {
             boolean essential = tools.retention().tier(new Part(sized.run(), 0)) == Retention.EVERYONE;
-            if (essential || bytesByTier.getOrDefault(1, 0L) <= room) {
+            if (essential || bytesByTier.getOrDefault(Retention.FIRST_OWNER, 0L) <= room) {
                 sized.run().parts().forEach(part -> {
                     int tier = tools.retention().tier(part);
                     long bytes = DiskBudget.onDisk(sized.partBytes());

@@ -23,6 +23,7 @@ import tipfleet.storage.run.SortedRun;
  */
 final class Retention {
     static final int EVERYONE = 0;
+    static final int FIRST_OWNER = 1;
     static final int SPARE = Integer.MAX_VALUE;
 
     /** Linux allows a process 65,530 mappings. */
@@ -73,7 +74,7 @@ final class Retention {
             }
             case TRANSACTIONS, HISTORY -> {
                 int rank = duties.get().rank(part);
-                yield rank == Duties.NEVER ? SPARE : 1 + rank;
+                yield rank == Duties.NEVER ? SPARE : FIRST_OWNER + rank;
             }
             case STATES -> SPARE;
         };

@@ -2,6 +2,7 @@ package tipfleet.storage.history;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -22,6 +23,11 @@ import tipfleet.storage.run.Search;
  */
 public final class SharedHistory implements AutoCloseable {
     private static final long IDLE_POLL_NANOS = 20_000_000_000L;
+
+    /** Receiving 25 MB takes a tenth of a second of a small core. These leave it mostly to queries and imports. */
+    private static final long URGENT_BYTES_PER_CORE_SECOND = 100_000_000;
+
+    private static final long USUAL_BYTES_PER_CORE_SECOND = 20_000_000;
 
     /**
      * What history needs of the rest of a store.
@@ -134,6 +140,16 @@ public final class SharedHistory implements AutoCloseable {
     /** Whether {@link #refill} has balances or block records left to fetch. Only its thread may ask. */
     public boolean lacksEssentials() {
         return refiller.lacksEssentials(catalog.get());
+    }
+
+    /** How long {@link #refill}'s thread should rest after downloading so much. Only that thread may ask. */
+    public Duration restAfter(long downloadedBytes) {
+        if (!timing.paced() || lacksEssentials()) {
+            return Duration.ZERO;
+        }
+        long rate = refiller.lacksFirstOwned() ? URGENT_BYTES_PER_CORE_SECOND : USUAL_BYTES_PER_CORE_SECOND;
+        return Duration.ofMillis(
+                1000 * downloadedBytes / (rate * Runtime.getRuntime().availableProcessors()));
     }
 
     /** The room that sealed blocks may be downloaded into. */

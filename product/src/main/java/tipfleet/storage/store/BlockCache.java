@@ -20,7 +20,7 @@ import tipfleet.storage.history.TaskStep;
 final class BlockCache implements SealedBlocks {
     private static final Duration LOOK_UP_TIME = Duration.ofSeconds(5);
     private static final int REFILL_BLOCKS = 32;
-    private static final long REFILL_BYTES = 64 << 20;
+    private static final long REFILL_BYTES = 16 << 20;
     private static final int DOWNLOADS_AT_ONCE = 4;
 
     private final SealedFile sealed;

@@ -82,7 +82,7 @@ public final class BlockStore implements AutoCloseable {
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
         sealed = new SealedHistory(history, sealedFile, files);
         archiver = new Archiver(history, settler, settings.policy());
-        upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files);
+        upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files, counters);
         scrubber = new Scrubber(keeper, cache, files);
         budget.count(
                 this::unsealedBytes,

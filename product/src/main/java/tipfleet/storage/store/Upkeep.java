@@ -2,11 +2,13 @@ package tipfleet.storage.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.DiskFullException;
+import tipfleet.storage.history.HistoryCounters;
 import tipfleet.storage.history.SharedHistory;
 import tipfleet.storage.history.TaskStep;
 
@@ -39,6 +41,7 @@ public final class Upkeep {
     private final DiskBudget budget;
     private final WindowKeeper keeper;
     private final BlockFiles files;
+    private final HistoryCounters counters;
     private volatile List<BlockInfo> served = List.of();
 
     Upkeep(
@@ -48,7 +51,9 @@ public final class Upkeep {
             BlockUploader uploader,
             DiskBudget budget,
             WindowKeeper keeper,
-            BlockFiles files) {
+            BlockFiles files,
+            HistoryCounters counters) {
+        this.counters = counters;
         this.history = history;
         this.archiver = archiver;
         this.cache = cache;
@@ -82,13 +87,17 @@ public final class Upkeep {
 
     /** A replica that cannot download its balances serves all the same, through its peers. */
     private TaskStep refill() throws IOException {
+        long downloadedBefore = counters.downloadedBytes.sum();
         long sealedCount = keeper.window().catalog().settledCount();
         try {
             TaskStep step = history.refill();
             if (!history.lacksEssentials()) {
                 archiver.warmed(sealedCount);
             }
-            return step == TaskStep.IDLE ? cache.refill(history.roomForBlocks(budget.cachedBytes())) : step;
+            step = step == TaskStep.IDLE ? cache.refill(history.roomForBlocks(budget.cachedBytes())) : step;
+            LockSupport.parkNanos(history.restAfter(counters.downloadedBytes.sum() - downloadedBefore)
+                    .toNanos());
+            return step;
         } catch (IOException e) {
             archiver.warmed(sealedCount);
             throw e;
