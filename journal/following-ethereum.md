@@ -1,5 +1,9 @@
 # Following an Ethereum node
 
+Outcome: the follower keeps no state, asks the node for each changed account, and starts only from a state whose root it
+has checked. [Checking a node](checking-a-node.md), [several nodes](several-nodes.md) and [catching up](catching-up.md) go on
+from here.
+
 The fleet executes nothing: a block must arrive with the new balance and nonce of every account that it changed. No
 standard method gives that. All timings here are from a 32-core machine that other jobs kept at a load of 15 to 50.
 
@@ -25,10 +29,8 @@ Asked about its head by hash while it mines, anvil answers with the next block's
 fee already paid. The head's hash has not changed, so no check of hashes can see it, and a test that mines and then waits
 never meets it. The next block would have corrected the account, but one tip would have served a wrong balance.
 
-So the follower now asks, compares with the trace, and asks again about any account that differs. A race passes in
-milliseconds. A difference that lasts 1.3 s is taken for a habit of the tracer: the node's state wins, with a warning.
-Refusing instead would stop the follower for ever on a client that I could not test. The miner and the withdrawals have
-no second witness. The miner is asked about only under proof of work; otherwise the trace has its fees.
+So the follower asked, compared with the trace, and asked again about any account that differed; a race passes in
+milliseconds. Nonces are still checked that way. Balances are now held against a replay of the whole block.
 
 ## The first block
 
@@ -42,9 +44,7 @@ file's state root and compares it with the header's. With keys sorted, that take
 - anvil's genesis header has the root of an empty trie, although its accounts are funded. So for anvil the follower takes
   the addresses from `anvil_dumpState` and asks for each at the first block, twice, because of the race above.
 
-The list must fit one block, or some tip would answer from half of it. That rules out a dump of today's mainnet, and the
-DAO fork, which moved balances outside any transaction, rules out its genesis. Following mainnet needs a first block in
-several parts that becomes the tip only when whole. That is a change to the feed and the store, and is not done.
+The DAO fork, which moved balances outside any transaction, rules out mainnet's genesis.
 
 ## No state of its own
 
@@ -78,5 +78,4 @@ of the sources has traces, so the tracer has been read only from anvil.
 ## Speed
 
 With anvil's small blocks, the follower caught up 300 blocks in 15.5 s. From mining to a replica's answer took 157 ms at
-the median and 225 ms at worst over 40 blocks, with polling every 100 ms. Blocks are read one after another; reading
-several at once is the next step for a long catch-up.
+the median and 225 ms at worst over 40 blocks, with polling every 100 ms. That was with blocks read one after another.

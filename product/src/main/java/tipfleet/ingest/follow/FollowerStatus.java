@@ -120,6 +120,8 @@ final class FollowerStatus {
             synchronized (FollowerStatus.this) {
                 if (!usable) {
                     LOG.info("Following {}", name);
+                    progressNanos = System.nanoTime();
+                    blocksSinceProgress = 0;
                 }
                 hasFollowed = true;
                 lastWarning = "";
