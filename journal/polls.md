@@ -58,6 +58,50 @@ gateway poll only each 20 ms.
 **The lease grew from 1.2 s to 1.6 s.** It no longer delays the tip, so its only limit is P3's 2 s, and it now outlasts two elections. It is counted on the ordinary
 monotonic clock; the raw clock that was corrected for suspends is gone.
 
+## What polls cost
+
+On loopback, with three replicas, one gateway and a host that was busy with other work, so that the waits are only upper bounds:
+
+| Load | Polls a second at each follower | Median wait |
+| --- | --- | --- |
+| Gateway, 1,000 requests/s | 650 | 1.0 ms |
+| Gateway, 15,000 requests/s | 740 | 2.0 ms |
+| Direct, 1,350 requests/s over three replicas | 1,180 | 1.0 ms |
+| Direct, 15,000 requests/s | 1,790 | the client itself was starved |
+
+So fifteen times the requests cost the coordinator a seventh more. A replica at 450 requests/s used 15% of a core when asked directly, and 5% for 330 requests/s through the gateway.
+
+On one-core cloud machines, a follower's answering thread took 13 to 15% of a core for 2,100 polls a second. A cached `/v1/tip`, which waits for nothing but its poll, took 2.8 ms at the median
+and 7.5 ms at p99, where a bare server took 1.6 and 5.2. Of those reads, 3.5% waited over 5 ms for a stalled follower, the 3 ms of patience and then the leader. So fronts now ask all nodes at once while the nodes have room.
+
+**Spacing by a constant was wrong.** The design's 50 µs for each front allows 20,000 polls a second. That is more than such a machine can answer, and a fraction of what a large one can. Each node
+now measures the cost, and asks for the spacing that keeps gateways within 40% of its core. The thread's own time misses what the kernel and an overlay network spend, which is why the share is low.
+
+**Pings cost more than idle polls.** Three idle poll links with a ping each second each way were 6 of a replica's 18 control frames a second. They now ping every 30 s, and a link that owes a reply for 3 s is dialled afresh.
+
+**Quorum rounds** ran 45 times a second under 40 replicas, since a renewal waited only 15 ms for company. One that changes nothing now waits 60 ms, which allows at most 17. At 400 replicas on loopback
+that made no measurable difference to the leader: 0.227 and 0.225 of a core.
+
+## Leases on two clocks were not built
+
+They would take the poll off most reads. By the figures above, that is worth at most 1.2 ms at the median and 2.3 ms at p99 with a few gateways, and about half the spacing more with many: 18 gateways
+on one-core nodes are spaced by about 3.5 ms. Against that, each tip would wait for a revocation to reach every replica and come back, a dead replica would hold the tip for a lease, two wrong clocks would again
+give old answers, and all of the polls' code would stay. They have not been model-checked together with the recovery rule. Fewer and larger gateways, or faster coordinator nodes, remove the part that grows with the fleet.
+
+## What mutation testing found
+
+PIT made 1,094 mutants of the leader, the log, the poller, the roster and the replica's session. The unit tests, the scripted stories and 60 simulated seeds killed 776. Most survivors only cost time, since a push that is
+dropped is repeated by the next grant. These mattered, and now have tests in `CoordinatorTest`, `ReplicaSessionTest` and `TipPollerTest`:
+
+- A new generation wrote no record before its first start.
+- Tickets were still handed out for a poll that had been sent.
+- A silent feed, or one that lacked a lower block of a whole branch, counted as the second copy.
+- Holdings from before a fork still counted, and so did a renewal that a later one had overtaken.
+- A leader went on after a later term had begun, or after a snapshot.
+
+The simulator found one bug of its own, at 1,000 replicas. The leader limits how many roster entries it sends each second, and gave that budget to whoever came first in each quorum round. Renewals keep their phase, so the same
+65 replicas came late every time, and never got the roster. They now queue for it.
+
 ## A wrong guess
 
 I expected a failed poll to need no further effect. `ForksIT` then found `/health/ready` saying 200 for most of a second while every query was refused, because the lease was still
