@@ -55,7 +55,7 @@ replica with a full disk still forwards.
 
 **The planner has a memory.** A heap over the sorted names, as in the bare relay, moves nearly every edge when one replica leaves,
 and a first packet to a cold peer can take seconds in a large cluster. Filling the gap from the last slot changed fewer than 30 of
-400 replicas' parents in each of 200 random joins and leaves. It also sinks benched replicas to the bottom.
+400 replicas' parents in each of 200 random joins and leaves.
 
 **The signal for pacing climbs a tree.** A fixed pace would cost a machine with no quota 400 ms for nothing. Renewals could carry
 stalls to the leader and on to the feeds, but the trees already join every replica to every feed. A stall is remembered for ten
@@ -63,3 +63,49 @@ minutes, where it had been 40 s: pacing hides its own signal, and each probe at 
 
 **A starved replica dials the feeds.** The leader used to draw four new sinks for the feed every 1.5 s, which finds one good replica
 among 400 only by luck. With the feed cut from 7 of 8 replicas, a block now takes 0.7 s.
+
+## On 40 one-core machines
+
+One run of five minutes, at 450 requests/s a replica. The earlier run, with the mesh, had the same block format, but other work
+on storage and routing came between the two, so the change in how busy the hosts were is not the relay's alone.
+
+| | The mesh | Trees |
+| --- | --- | --- |
+| Tip lag p50 | 1.06 to 1.2 s, before the disks filled | 0.78 s; 0.66 s in the last 100 s |
+| Hosts busy | 59% | 44%, of which the relay's thread 3.5 |
+
+Every replica reported stalls, and the feed chose 42 MB/s by itself. The mean time to receive a block was 0.59 to 0.79 s.
+
+**We expected the mesh to be idle, and it supplied 8% of the bytes**, nearly all of which then came down the tree as well. Two slow
+machines had 12 of the 19 benchings that the leader's log names. The planner made that worse: a replica that comes back from the bench
+gets the last slot, and the last slot's holder filled the next gap, even at a root. Gaps are now filled by replicas with no
+benchings, and those that are benched most stay leaves in every tree. The feed also lost for good whatever time its own stalls
+cost it, since it could catch up by only 8 ms; that is now 40.
+
+## Forks
+
+A branch of seven took up to 5.3 s there. Three things bound it.
+
+| Bound | For each block |
+| --- | --- |
+| The pace | 0.47 s |
+| The post, one after another, to a feed with four cores | 0.57 s |
+| Making the block, which the synthetic ledger did between posts | 65 ms on a fast machine. It now does that beforehand. |
+
+**Deltas.** Two thirds of a synthetic fork block's payments were in the abandoned blocks. Sending transaction hashes, as Bitcoin's
+compact blocks do, would make every replica encode the block again, which takes 90 ms. A delta of each chunk needs no knowledge of
+the format at the replica, and is checked by the digest that exists anyway. At full size it saves 51% of the bytes, for 35 to 50 ms
+of searching at the feed and 10 ms of copying at a replica. A block with nothing to repeat costs the feed 2 or 3 ms, since 64 samples
+rule its rivals out. That a saved byte should count as a third in the pace is an estimate, and was not measured.
+
+So the pace allows 0.3 s a block, and the posts are now the bound. **The target of 2 s for seven blocks is met on one large machine,
+at 1.9 s, and missed on small ones.** A branch that is staged beforehand is served 16 ms after its 202.
+
+## Considered, and not built
+
+| Lever | Its likely gain | Why not |
+| --- | --- | --- |
+| Posting two blocks of a branch at once | About 0.3 s a block in place of 0.57 | Replicas would write and hash 64 MB/s in the window that already has the worst waits, and the wait comes first. |
+| Pushing the transactions while the indexes are encoded | 90 ms on a fast machine: 65 of indexes, 17 of digests, 8 of writing | Chunks would travel before their digests exist, under a second kind of name. |
+| A cheaper digest than SHA-256 | 12 to 18 ms a block, which is under 1% of a core | It is the block file's identity in the archive. |
+| Frames that fill whole packets | A quarter of the packets, by calculation | A chunk would wait for the next one at each hop, 12 ms each. |

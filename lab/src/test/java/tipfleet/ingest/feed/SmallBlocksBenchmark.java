@@ -32,7 +32,7 @@ final class SmallBlocksBenchmark {
             FeedClient feed = new FeedClient(api, fleet.feed().url());
             Block head = blocks.block(1, new Hash(9, 9, 9, 9), 3);
             feed.publishAndAwaitTip(head);
-            for (int perRequest : new int[] {33, 33, 33, 33, 1}) {
+            for (int perRequest : new int[] {33, 33, 33, 33, 33, 33, 33, 33, 1}) {
                 long startNanos = System.nanoTime();
                 long quickestNanos = Long.MAX_VALUE;
                 for (int posted = 0; posted < BLOCKS; posted += perRequest) {
