@@ -38,10 +38,28 @@ feed saw it lose. A stale chain can then cost only a needless upload.
 Publishers hedge, since a feed whose machine has lost power closes no connection. With small blocks on one machine, the tip stood
 still for 1.0 s when the feed in use was paused, and 0.14 s when it was killed (one run each).
 
-## Order: sync, offer, register
+## Small blocks
 
-A 202 promises a durable copy, so the file is synced before the coordinator hears of it. It is offered to the relay before
-registering, because replicas ask the moment they hear. The feed leaves every verdict but a conflict to the coordinator,
+A follower that was catching up managed 26 blocks a second, and the feed took 17 ms of each: a request, a question to a replica,
+two syncs and a commit, all in series. A branch of up to 33 small blocks now shares one request. Their files are synced side by
+side, with one sync of the folder, and their registrations are sent together. Staging gave the form for free, since only the last
+needs to become a tip.
+
+`SmallBlocksBenchmark` posts chains of 990 into a fleet of two replicas, here on a host with a load of 35 to 50.
+
+| | Quickest request | Blocks served a second |
+| --- | --- | --- |
+| One block to a request | 5 to 7 ms | 50 to 110 |
+| 33 to a request | 26 to 29 ms in the three best runs, and 52 in the worst | 220 to 480 |
+
+So the feed alone can just reach the goal of 1,000 a second, and **the fleet does not**. Each replica makes about seven syncs for
+a block, and the feed may be only 64 blocks ahead. A post that is too far ahead now waits up to 400 ms for the tip, in place of a
+429 and a pause; the best run with that gave 480 against 330, which is within this host's noise.
+
+## Order: write, push, sync, register
+
+A 202 promises a durable copy, so the file is synced before the coordinator hears of it. It is pushed to the replicas
+meanwhile. The feed leaves every verdict but a conflict to the coordinator,
 as its own copy of the chain can come from a deposed leader. The price is that a refused block is written and deleted.
 
 A registration whose answer is lost may still commit, so a file that no chain has named is left alone for 20 s after a post or a

@@ -5,14 +5,17 @@ import static tipfleet.protocol.Timing.MILLISECOND;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -30,6 +33,8 @@ final class Ledger {
     private final Map<BlockInfo, Long> madeAt = new HashMap<>();
     private final List<BlockInfo> all = new ArrayList<>();
     private final Queue<BlockInfo> unregistered = new ArrayDeque<>();
+    private final Set<BlockInfo> staged = new HashSet<>();
+    private boolean stagesForks;
     private BlockInfo head;
     private long term;
 
@@ -59,7 +64,7 @@ final class Ledger {
     }
 
     BlockInfo extend() {
-        return make(head);
+        return make(head, false);
     }
 
     /** Replaces the last {@code depth} blocks by {@code length} new ones. */
@@ -69,13 +74,23 @@ final class Ledger {
             ancestor = parent(ancestor);
         }
         for (int i = 0; i < length; i++) {
-            ancestor = make(ancestor);
+            ancestor = make(ancestor, stagesForks && i < length - 1);
         }
+    }
+
+    /** From now on, each fork is posted as a whole branch. */
+    void stageForks() {
+        stagesForks = true;
+    }
+
+    /** Whether it is posted only with {@code head=false}. */
+    boolean isStaged(BlockInfo block) {
+        return staged.contains(block);
     }
 
     /** Builds on any recent block, which may lie on an abandoned branch. */
     void jump() {
-        make(all.isEmpty() ? null : scheduler.pick(all.subList(Math.max(0, all.size() - 8), all.size())));
+        make(all.isEmpty() ? null : scheduler.pick(all.subList(Math.max(0, all.size() - 8), all.size())), false);
     }
 
     /** Null for the first block. */
@@ -99,7 +114,7 @@ final class Ledger {
         return madeAt.get(block);
     }
 
-    private BlockInfo make(BlockInfo parent) {
+    private BlockInfo make(BlockInfo parent, boolean stage) {
         Hash hash = new Hash((all.size() + 1L) << 32, 0, 0, 0);
         BlockHeader header = parent == null
                 ? new BlockHeader(100, hash, new Hash(0, 0, 0, 0), 0, 0)
@@ -108,6 +123,9 @@ final class Ledger {
         byHash.put(hash, head);
         madeAt.put(head, scheduler.now());
         all.add(head);
+        if (stage) {
+            staged.add(head);
+        }
         unregistered.add(head);
         if (unregistered.size() == 1) {
             register.run();
@@ -139,9 +157,8 @@ final class Ledger {
             register = () -> {
                 BlockInfo next = unregistered.peek();
                 if (next != null) {
-                    node.after(
-                            MILLISECOND,
-                            () -> node.coordinator.fromFeed(link, new FromFeed.Register(next), node.clock()));
+                    FromFeed post = new FromFeed.Register(next, isStaged(next) ? Placement.STAGED : Placement.HEAD);
+                    node.after(MILLISECOND, () -> node.coordinator.fromFeed(link, post, node.clock()));
                 }
             };
             register.run();

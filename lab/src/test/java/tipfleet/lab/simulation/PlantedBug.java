@@ -35,6 +35,10 @@ enum PlantedBug {
                     "Coordinator",
                     "subscribe, log.chain(), served.epoch()",
                     "subscribe, log.chain(), log.chain().epoch()")),
+    STAGING_IGNORED(
+            "P2",
+            Scenario.WholeBranches.class,
+            new Edit("protocol.log.ReplicatedState", "placement.staged()", "false")),
     STEP_BACK_TO_THE_COMMON_ANCESTOR(
             "P2",
             new Edit(

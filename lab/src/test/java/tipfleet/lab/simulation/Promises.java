@@ -179,6 +179,7 @@ final class Promises {
     }
 
     private void neverStepsBack(Tip tip) {
+        require(!world.ledger.isStaged(tip.block()), "P2 whole branches", "%s is half of a branch", tip.block());
         for (Use use : uses.values()) {
             Tip older = use.tip.epoch() < tip.epoch() ? use.tip : tip;
             Tip newer = use.tip.epoch() < tip.epoch() ? tip : use.tip;

@@ -40,6 +40,19 @@ final class Scenario {
         }
     }
 
+    /** The same, with every fork posted as a whole branch. */
+    static final class WholeBranches implements LongFunction<Optional<String>> {
+        @Override
+        public Optional<String> apply(long seed) {
+            return Violation.of(() -> {
+                Scheduler scheduler = new Scheduler(seed, false);
+                World world = new World(drawSetup(scheduler), scheduler);
+                world.ledger.stageForks();
+                new Scenario(world).run();
+            });
+        }
+    }
+
     Scenario(World world) {
         this.world = world;
         this.scheduler = world.scheduler;

@@ -67,6 +67,14 @@ class SimulationTest {
     }
 
     @Test
+    void theTipCrossesWholeBranchesInOneStepThroughEveryFault() {
+        assertThat(LongStream.range(0, 500)
+                        .mapToObj(new Scenario.WholeBranches())
+                        .flatMap(Optional::stream))
+                .isEmpty();
+    }
+
+    @Test
     void seedReplaysExactly() {
         assertThat(logOfSeed(7)).hasSizeGreaterThan(20).isEqualTo(logOfSeed(7)).isNotEqualTo(logOfSeed(8));
     }

@@ -3,9 +3,11 @@ package tipfleet.storage.relay;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,6 @@ final class Pushes {
         final PushProgress progress;
         final BitSet forwarded = new BitSet();
         final Map<Integer, ByteBuf> held = new TreeMap<>();
-        boolean begun;
 
         Push(ChunkDigests manifest) {
             this.manifest = manifest;
@@ -44,7 +45,8 @@ final class Pushes {
 
     private final Loop loop;
     private final Children children;
-    private final Map<Hash, Push> pushes = new LinkedHashMap<>();
+    private final Map<Hash, Push> pushes = new HashMap<>();
+    private final SequencedSet<Push> unfinished = new LinkedHashSet<>();
     private long heldBytes;
     private long heardNanos = System.nanoTime();
 
@@ -55,7 +57,10 @@ final class Pushes {
 
     /** Each parent announces a block before its first chunk. This passes on the first announcement, and so does too. */
     void announced(Hash digest, ChunkDigests manifest) {
-        if (pushes.size() < MAX_PUSHES && pushes.putIfAbsent(digest, new Push(manifest)) == null) {
+        if (pushes.size() < MAX_PUSHES && !pushes.containsKey(digest)) {
+            Push push = new Push(manifest);
+            pushes.put(digest, push);
+            unfinished.add(push);
             heardNanos = System.nanoTime();
             children.announce(manifest);
             loop.after(LIFETIME.toNanos(), () -> expire(digest));
@@ -87,11 +92,9 @@ final class Pushes {
         if (chunk.delivery() != Delivery.REQUESTED) {
             heardNanos = System.nanoTime();
             push.progress.passed(chunk.chunk(), heardNanos);
-            if (!push.begun) {
-                push.begun = true;
-                pushes.values().stream()
-                        .takeWhile(earlier -> earlier != push)
-                        .forEach(earlier -> earlier.progress.passed(Integer.MAX_VALUE, heardNanos));
+            // The feed sends blocks in the order of their announcements, so all of each earlier one is due too.
+            while (unfinished.contains(push) && unfinished.getFirst() != push) {
+                unfinished.removeFirst().progress.passed(Integer.MAX_VALUE, heardNanos);
             }
         }
     }
@@ -149,6 +152,6 @@ final class Pushes {
 
     private void forget(Hash digest) {
         drain(digest, (_, _) -> {});
-        pushes.remove(digest);
+        unfinished.remove(pushes.remove(digest));
     }
 }
