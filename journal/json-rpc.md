@@ -3,6 +3,9 @@
 Wallets expect an Ethereum node. The fleet has a tip, a fork window and whatever its publisher sent. The work was in
 deciding what can be said truly, and in keeping each reply a function of the request and the tip.
 
+This is the first design. Old state and finality have since been added, and [log searches](log-searches.md) and
+[large results](following-the-chain.md) rebuilt.
+
 ## Decisions
 
 | Question | Choice | Why not the other |
