@@ -31,7 +31,8 @@ public final class DiskBudget {
     private final Path folder;
     private volatile long limitBytes;
     private final long minFreeBytes;
-    private final AtomicLong reservedBytes = new AtomicLong();
+    private final AtomicLong reservedForBlocks = new AtomicLong();
+    private final AtomicLong reservedForParts = new AtomicLong();
     private volatile LongSupplier pinnedBytes = () -> 0;
     private volatile LongSupplier cachedBytes = () -> 0;
     private volatile long blockBytes;
@@ -41,19 +42,19 @@ public final class DiskBudget {
 
     /** Room for one file that is being written. */
     public final class Reservation implements AutoCloseable {
+        private final boolean isBlock;
         private long bytes;
 
-        private Reservation() {}
+        private Reservation(boolean isBlock) {
+            this.isBlock = isBlock;
+        }
 
         /** Throws {@link DiskFullException} if there is no room for a file of that size. */
         public void growTo(long fileBytes) throws DiskFullException {
-            grow(fileBytes, 0);
-        }
 
-        private void grow(long fileBytes, long spareBytes) throws DiskFullException {
             long more = onDisk(fileBytes) - bytes;
             if (more > 0) {
-                take(more, spareBytes);
+                take(more, isBlock);
                 bytes += more;
             }
         }
@@ -61,7 +62,7 @@ public final class DiskBudget {
         @Override
         public void close() {
             synchronized (DiskBudget.this) {
-                reservedBytes.addAndGet(-bytes);
+                (isBlock ? reservedForBlocks : reservedForParts).addAndGet(-bytes);
                 bytes = 0;
             }
         }
@@ -103,10 +104,10 @@ public final class DiskBudget {
 
     /** Blocks never take the scratch room, so that a full replica can always cut its way out. */
     public synchronized Reservation reserveBlock(long bytes) throws DiskFullException {
-        Reservation room = new Reservation();
+        Reservation room = new Reservation(true);
         blockBytes = blockBytes == 0 ? bytes : blockBytes;
         try {
-            room.grow(bytes, scratchBytes());
+            room.growTo(bytes);
         } catch (DiskFullException e) {
             refusedBytes = Math.max(refusedBytes, bytes);
             throw e;
@@ -116,7 +117,7 @@ public final class DiskBudget {
     }
 
     public Reservation reserveScratch() {
-        return new Reservation();
+        return new Reservation(false);
     }
 
     public long limitBytes() {
@@ -124,7 +125,11 @@ public final class DiskBudget {
     }
 
     public long usedBytes() {
-        return OVERHEAD_BYTES + reservedBytes.get() + pinnedBytes.getAsLong() + cachedBytes.getAsLong();
+        return OVERHEAD_BYTES
+                + reservedForBlocks.get()
+                + reservedForParts.get()
+                + pinnedBytes.getAsLong()
+                + cachedBytes.getAsLong();
     }
 
     public long cachedBytes() {
@@ -135,7 +140,7 @@ public final class DiskBudget {
     public long cacheLimitBytes() {
         long limit = Math.min(limitBytes, usedBytes() + freeBytes() - minFreeBytes);
         long usualWindow = Math.min(WINDOW_BLOCKS * blockBytes, limit / 5 * 3);
-        long coming = reservedBytes.get() + Math.max(onDisk(refusedBytes), SPARE_BLOCKS * blockBytes);
+        long coming = reservedForBlocks.get() + Math.max(onDisk(refusedBytes), SPARE_BLOCKS * blockBytes);
         long window = Math.max(usualWindow, pinnedBytes.getAsLong() + coming);
         return Math.max(0, limit - OVERHEAD_BYTES - scratchBytes() - window);
     }
@@ -144,8 +149,8 @@ public final class DiskBudget {
      * A folder that is over its budget with no cache left can shrink only by cutting, so scratch is then granted. That
      * happens when a folder from an older release, or from a larger budget, is opened.
      */
-    private synchronized void take(long bytes, long spareBytes) throws DiskFullException {
-        boolean isBlock = spareBytes > 0;
+    private synchronized void take(long bytes, boolean isBlock) throws DiskFullException {
+        long spareBytes = isBlock ? Math.max(0, scratchBytes() - reservedForParts.get()) : 0;
         long needed = bytes + (isBlock ? minFreeBytes : 0);
         long free = freeBytes();
         if (free < needed) {
@@ -160,7 +165,7 @@ public final class DiskBudget {
                             .formatted(Units.formatBytes(limitBytes), Units.formatBytes(pinnedBytes.getAsLong())),
                     null);
         }
-        reservedBytes.addAndGet(bytes);
+        (isBlock ? reservedForBlocks : reservedForParts).addAndGet(bytes);
     }
 
     private long freeBytes() {

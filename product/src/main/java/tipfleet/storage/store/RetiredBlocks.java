@@ -49,7 +49,12 @@ final class RetiredBlocks {
     synchronized void keep(Hash block) throws IOException {
         if (!sizes.containsKey(block) && Files.exists(folder.block(block))) {
             Files.deleteIfExists(folder.kept(block));
-            Files.createLink(folder.kept(block), folder.block(block));
+            try {
+                Files.createLink(folder.kept(block), folder.block(block));
+            } catch (NoSuchFileException e) {
+                // It has just been evicted, which only happens to a block that the archive has.
+                return;
+            }
             DurableFiles.sync(folder.kept());
             sizes.put(block, DiskBudget.onDisk(Files.size(folder.kept(block))));
         }

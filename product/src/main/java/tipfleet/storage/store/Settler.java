@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,6 +30,9 @@ final class Settler {
     private final BlockFiles files;
     private final RetiredBlocks retired;
     private final WindowKeeper keeper;
+
+    /** Sealed entries whose files a failed write has left behind. They stay in the log until that is mended. */
+    private final List<Settled> unreleased = new ArrayList<>();
 
     /** The entries that are being written to the log. Their blocks must not be discarded. */
     private volatile List<Settled> logging = List.of();
@@ -114,7 +118,9 @@ final class Settler {
             sealed.set(next);
             keeper.adopt(catalog);
         }
-        release(passed);
+        unreleased.addAll(passed);
+        release(unreleased);
+        unreleased.clear();
         log.trim(keeper.window().settled());
     }
 

@@ -1,0 +1,54 @@
+package tipfleet.storage.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskBudgetTest {
+    private static final long MB = 1 << 20;
+
+    private final AtomicLong pinned = new AtomicLong();
+    private DiskBudget budget;
+
+    /** 4 MB are overhead and 25 MB scratch room, which leaves 71 MB. */
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        budget = new DiskBudget(folder, 100 * MB, 0);
+        budget.count(pinned::get, () -> 0);
+    }
+
+    @Test
+    void partsThatAreBeingWrittenTakeNoRoomFromBlocks() throws IOException {
+        budget.reserveScratch().growTo(25 * MB);
+
+        budget.reserveBlock(71 * MB);
+
+        assertThat(budget.usedBytes()).isEqualTo(100 * MB);
+    }
+
+    @Test
+    void blocksLeaveRoomToCutThemAndNothingPassesTheBudget() throws IOException {
+        pinned.set(71 * MB);
+        DiskBudget.Reservation part = budget.reserveScratch();
+
+        assertThatThrownBy(() -> budget.reserveBlock(1)).isInstanceOf(DiskFullException.class);
+        part.growTo(25 * MB);
+        assertThatThrownBy(() -> part.growTo(25 * MB + 1)).isInstanceOf(DiskFullException.class);
+    }
+
+    @Test
+    void aFolderThatIsOverItsBudgetMayStillCut() throws IOException {
+        pinned.set(500 * MB);
+
+        budget.reserveScratch().growTo(16 * MB);
+
+        assertThatThrownBy(() -> budget.reserveBlock(1)).isInstanceOf(DiskFullException.class);
+        assertThat(budget.cacheLimitBytes()).isZero();
+    }
+}
