@@ -98,8 +98,8 @@ the format at the replica, and is checked by the digest that exists anyway. At f
 of searching at the feed and 10 ms of copying at a replica. A block with nothing to repeat costs the feed 2 or 3 ms, since 64 samples
 rule its rivals out. That a saved byte should count as a third in the pace is an estimate, and was not measured.
 
-So the pace allows 0.3 s a block, and the posts are now the bound. **The target of 2 s for seven blocks is met on one large machine,
-at 1.9 s, and missed on small ones.** A branch that is staged beforehand is served 16 ms after its 202.
+So the pace allows 0.3 s a block, and the posts are now the bound. **The target of 2 s for seven blocks is just reached on one large machine,
+at 1.9 and 2.02 s in two runs, and missed on small ones.** A branch that is staged beforehand is served 16 to 18 ms after its 202.
 
 ## Considered, and not built
 

@@ -36,10 +36,6 @@ public final class FeedOptions {
         return feeds;
     }
 
-    public URI url() {
-        return urls().getFirst();
-    }
-
     public Credentials credentials() {
         return feeds != null || access.hasCredentials() ? access.credentialsFor("--feed") : access.localCredentials();
     }

@@ -1,10 +1,8 @@
 package tipfleet.storage.relay;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,21 +10,16 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Dialer;
-import tipfleet.storage.blockfile.ChunkDigests;
 
 /**
- * The sink's side of the relay: verifies and stores the chunks that are pushed to it, and asks the mesh for those that are
+ * The sink's side of the relay: subscribes to the trees, keeps the downloads, and asks the mesh for the chunks that are
  * overdue, as the {@link ChunkScheduler} decides.
  */
 final class Downloads implements Connection.Handler {
-    private static final Logger LOG = LoggerFactory.getLogger(Downloads.class);
-
     /** How often to look for late chunks while the mesh is being asked. */
     static final Duration TICK = Duration.ofMillis(5);
 
@@ -50,13 +43,12 @@ final class Downloads implements Connection.Handler {
     private final SourceLinks links;
     private final StallWatch stallWatch = new StallWatch();
     private final Children children;
-    private final BlockFiles files;
+    private final ChunkReceiver receiver;
     private final Pushes pushes;
     private final Parents parents = new Parents();
     private final ChunkScheduler<Connection, Hash> scheduler = new ChunkScheduler<>(new SplittableRandom());
     private final Map<Hash, Download> downloads = new LinkedHashMap<>();
     private final Runnable requestSoon;
-    private long liveChunkNanos = System.nanoTime();
     private boolean ticking;
     private boolean closed;
 
@@ -67,13 +59,14 @@ final class Downloads implements Connection.Handler {
             Children children,
             BlockFiles files,
             RelayMetrics metrics) {
-        this.files = files;
         this.children = children;
         pushes = new Pushes(loop, children);
         children.onChange(loop.coalesced(REPORT_GAP, this::subscribe));
         this.loop = loop;
         this.uploads = uploads;
         this.metrics = metrics;
+        receiver =
+                new ChunkReceiver(Collections.unmodifiableMap(downloads), pushes, scheduler, uploads, files, metrics);
         requestSoon = loop.coalesced(Duration.ZERO, this::request);
         links = new SourceLinks(loop, dial, this, this::sourcesChanged);
     }
@@ -102,20 +95,21 @@ final class Downloads implements Connection.Handler {
             case Message.Announce announce -> {
                 Hash digest = announce.chunks().root();
                 pushes.announced(digest, announce.chunks());
-                manifest(digest, announce.chunks());
+                receiver.manifest(digest, announce.chunks());
                 return;
             }
             case Message.ChunkIn chunk
             when chunk.delivery() == Delivery.DELTA -> {
-                takeDelta(chunk);
+                receiver.takeDelta(chunk);
                 return;
             }
             case Message.ChunkIn chunk
             when chunk.delivery() == Delivery.PUSHED -> {
-                take(source, chunk);
+                receiver.take(source, chunk);
                 return;
             }
-            case Message.Manifest manifest -> manifest(manifest.chunks().root(), manifest.chunks());
+            case Message.Manifest manifest ->
+                receiver.manifest(manifest.chunks().root(), manifest.chunks());
             case Message.Have have -> {
                 Download download = downloads.get(have.digest());
                 if (download != null && download.share != null) {
@@ -124,7 +118,7 @@ final class Downloads implements Connection.Handler {
             }
             case Message.ChunkIn chunk -> {
                 long nowNanos = System.nanoTime();
-                scheduler.answered(source, chunk.digest(), chunk.chunk(), take(source, chunk), nowNanos);
+                scheduler.answered(source, chunk.digest(), chunk.chunk(), receiver.take(source, chunk), nowNanos);
                 metrics.requestedBytes.inc(chunk.bytes().readableBytes());
             }
             case Message.Declined declined ->
@@ -157,7 +151,7 @@ final class Downloads implements Connection.Handler {
             downloads.put(download.block.digest(), download);
             metrics.fetches.set(downloads.size());
             scheduler.want(download.block.digest(), download.chunkCount(), download.urgency);
-            takeHeldChunks(download);
+            receiver.takeHeldChunks(download);
             askFirstSources(download);
             keepTicking();
         }
@@ -198,15 +192,6 @@ final class Downloads implements Connection.Handler {
 
     private void subscribe() {
         parents.subscribe(links.parents(), children.stalls().plus(new StallCount(stallWatch.hasStalled() ? 1 : 0, 1)));
-    }
-
-    private void takeHeldChunks(Download download) {
-        Hash digest = download.block.digest();
-        ChunkDigests manifest = pushes.manifest(digest);
-        if (manifest != null) {
-            manifest(digest, manifest);
-            pushes.drain(digest, (bytes, chunk) -> store(download, chunk, bytes));
-        }
     }
 
     /** Whether some chunk is not to be expected from the trees. The scheduler asks for no other. */
@@ -284,7 +269,8 @@ final class Downloads implements Connection.Handler {
 
     private boolean isStarved(Download download) {
         long nowNanos = System.nanoTime();
-        return Math.min(nowNanos - download.startNanos, nowNanos - liveChunkNanos) > ASK_FEEDS_AFTER.toNanos()
+        return Math.min(nowNanos - download.startNanos, nowNanos - receiver.liveChunkNanos())
+                        > ASK_FEEDS_AFTER.toNanos()
                 && !scheduler.isOnOffer(download.block.digest());
     }
 
@@ -292,83 +278,6 @@ final class Downloads implements Connection.Handler {
         for (ChunkScheduler.Request<Connection, Hash> request : scheduler.plan(System.nanoTime())) {
             metrics.repeatedRequests.inc(request.repeat() ? 1 : 0);
             request.source().send(new Message.Request(request.block(), request.chunk(), request.urgency()));
-        }
-    }
-
-    /** A manifest is found by its own root, so a false one matches no download. */
-    private void manifest(Hash root, ChunkDigests manifest) {
-        Download download = downloads.get(root);
-        if (download == null || download.share != null || download.result.isDone()) {
-            return;
-        }
-        uploads.share(download.begin(manifest));
-    }
-
-    /** Returns false if the source sent something else than the chunk. */
-    private boolean take(Connection source, Message.ChunkIn chunk) {
-        metrics.receivedBytes.inc(chunk.bytes().readableBytes());
-        Download download = downloads.get(chunk.digest());
-        boolean toForward = pushes.awaits(chunk.digest(), chunk.chunk());
-        ChunkDigests manifest =
-                download != null && download.share != null ? download.share.manifest : pushes.manifest(chunk.digest());
-        if (manifest == null || !(toForward || (download != null && download.lacks(chunk.chunk())))) {
-            return true;
-        } else if (!manifest.matches(chunk.chunk(), chunk.bytes().nioBuffer())) {
-            LOG.warn("{} sent a corrupt chunk {} of the file {}", source, chunk.chunk(), chunk.digest());
-            metrics.corruptChunks.inc();
-            source.send(new Message.Corrupt(chunk.digest(), chunk.chunk()));
-            return false;
-        }
-        if (toForward) {
-            pushes.forward(chunk);
-        }
-        keep(chunk);
-        return true;
-    }
-
-    /** It goes on unchecked, since a replica below may have a base that this one lacks. */
-    private void takeDelta(Message.ChunkIn delta) {
-        metrics.receivedBytes.inc(delta.bytes().readableBytes());
-        ChunkDigests manifest = pushes.manifest(delta.digest());
-        if (manifest == null || !pushes.awaits(delta.digest(), delta.chunk())) {
-            return;
-        }
-        pushes.forward(delta);
-        ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(ChunkDigests.CHUNK_BYTES);
-        try {
-            if (Deltas.expand(delta.bytes().duplicate(), files, bytes)
-                    && manifest.matches(delta.chunk(), bytes.nioBuffer())) {
-                metrics.savedBytes.inc(
-                        Math.max(0, bytes.readableBytes() - delta.bytes().readableBytes()));
-                keep(new Message.ChunkIn(delta.digest(), delta.chunk(), bytes, Delivery.PUSHED));
-            }
-        } finally {
-            bytes.release();
-        }
-    }
-
-    private void keep(Message.ChunkIn verified) {
-        Download download = downloads.get(verified.digest());
-        if (download == null) {
-            pushes.hold(verified);
-        } else {
-            store(download, verified.chunk(), verified.bytes());
-        }
-    }
-
-    private void store(Download download, int chunk, ByteBuf bytes) {
-        Share share = download.share;
-        if (share == null || download.result.isDone() || !download.lacks(chunk)) {
-            return;
-        }
-        try {
-            download.write(chunk, bytes.nioBuffer());
-            download.newsNanos = System.nanoTime();
-            liveChunkNanos = download.urgency == Urgency.LIVE ? download.newsNanos : liveChunkNanos;
-            scheduler.held(share.digest, chunk);
-            uploads.gained(share, chunk);
-        } catch (IOException e) {
-            download.result.completeExceptionally(e);
         }
     }
 }
