@@ -37,3 +37,7 @@ On the trace no design reaches 99.5%. One or two of those machines were late on 
 
 Choosing when half hold the block would hide the record in every case. But a choice is never taken back, and the wait for the other half has no limit if the first half then dies. All that
 time, a replica that restarts could serve neither tip. At "all but a few", the window is at most 0.4 s.
+
+## Where it stands
+
+With the rest of this release's work, five replicas on one large machine have a tip lag of 81 ms at the median for 25 MB blocks. A staged branch of seven empty blocks becomes the tip 33 ms after its head is posted.
