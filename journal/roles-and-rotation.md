@@ -44,7 +44,26 @@ each connection, and read the body as a stream with back-pressure.
 
 **A wrong guess.** We thought that underscores were only a problem in `URI.getHost`. The JDK's host name check refuses them too,
 so we compare the certificate's names ourselves. Then curl still failed, with "illegal parameter": the JDK's TLS server rejects a
-client whose SNI has one. The only cure is a process-wide property that turns that extension off, and that one remains.
+client whose SNI has one. A process-wide property cured that, until BoringSSL made it needless.
+
+## The cost of TLS on one core
+
+On real machines, TLS handshakes had the most samples in a replica's profile. Searches between replicas then went over HTTP, and
+every hedge that was cancelled closed its connection, so a slow moment caused handshakes, which made it slower. A small request
+that is given up now keeps its connection for 2 s more. Searches have since moved to links of their own.
+
+The JDK's handshake is also Java code that a replica runs too seldom to compile well. We moved to BoringSSL, and verify each
+certificate's chain once. `TlsBenchmark` times both ends together, with the compiler, on a shared and busy machine. The two
+changes were not measured apart.
+
+| Call | JDK, one run | BoringSSL, three runs |
+| --- | --- | --- |
+| On a new connection, the first 100 | 36 ms | 15 to 20 ms |
+| On a new connection, after 500 | 8.5 ms | 4.3 to 6.3 ms |
+| On a kept connection, warm | 0.32 ms | 0.20 to 0.32 ms |
+| A post of 20 MB | 114 ms | 90 to 114 ms |
+
+We expected tenfold, and got two. What remains is spread over compiling, waking threads and setting up channels.
 
 ## Ordinary hosts
 

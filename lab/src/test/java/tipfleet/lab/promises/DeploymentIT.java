@@ -74,7 +74,7 @@ class DeploymentIT {
                 "publisher",
                 "follow",
                 "--rpc",
-                "http://127.0.0.1:" + (PORT + 23),
+                "http://stack_c0:" + (PORT + 23),
                 "--replica",
                 GATEWAY,
                 "--port",

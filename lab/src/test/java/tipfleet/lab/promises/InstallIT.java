@@ -35,6 +35,10 @@ class InstallIT {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(installed.resolve("host.p12"))))
                 .isEqualTo("rw-------");
 
+        assertThat(folder.resolve("root/etc/systemd/system/tipfleet@coordinator.service.d/archive.conf"))
+                .content()
+                .contains("ReadWritePaths=\"-" + folder.resolve("archive") + "\"");
+
         Launcher.run("credentials", "rotate", "--dir", folder.resolve("cluster"));
         assertThat(install()).contains("systemctl start tipfleet@coordinator");
         assertThat(Files.readAllLines(installed.resolve("secret"))).hasSize(2);

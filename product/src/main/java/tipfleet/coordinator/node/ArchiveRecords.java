@@ -21,7 +21,7 @@ import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.runtime.net.Codec;
-import tipfleet.runtime.os.Frames;
+import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
@@ -63,7 +63,7 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     @Override
     public CompletableFuture<?> writeRecord(Checkpoint record) {
-        return call(() -> put(key(record.position()), Frames.frame(RECORD_FORMAT, CODEC.encode(record))))
+        return call(() -> put(key(record.position()), ChecksummedFrames.frame(RECORD_FORMAT, CODEC.encode(record))))
                 .thenRun(() -> {
                     if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0
                             && collecting.compareAndSet(false, true)) {
@@ -105,7 +105,7 @@ public final class ArchiveRecords implements RecoveryArchive {
         }
         String key = newest.getFirst().key();
         List<byte[]> frames =
-                Frames.scan(archive.get(key, TIMEOUT).orElse(new byte[0])).payloads();
+                ChecksummedFrames.scan(archive.get(key, TIMEOUT).orElse(new byte[0])).payloads();
         Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
                 ? CODEC.decode(frames.getLast())
                 : null;

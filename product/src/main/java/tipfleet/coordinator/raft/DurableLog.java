@@ -15,7 +15,7 @@ import tipfleet.coordinator.raft.LogImage.Snapshot;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.Codec;
-import tipfleet.runtime.os.Frames;
+import tipfleet.runtime.os.ChecksummedFrames;
 
 /**
  * All that a member stores: in memory, and in its file as of the last {@link #sync}. Owned by the log's thread.
@@ -82,7 +82,7 @@ final class DurableLog {
 
     /** Reads as much of the file as is sound, and changes nothing in it. */
     static DurableLog open(LogFile file, LongSupplier nanos) throws IOException {
-        Frames.Scan scan = Frames.scan(file.read());
+        ChecksummedFrames.Scan scan = ChecksummedFrames.scan(file.read());
         if (!scan.payloads().isEmpty() && !Arrays.equals(scan.payloads().getFirst(), FORMAT)) {
             throw new IOException("the log is not in the format that this release reads (" + new String(FORMAT, UTF_8)
                     + "); start the release that wrote it");
@@ -107,7 +107,7 @@ final class DurableLog {
 
     /** Rewrites a log of release 0.4.0, in one step, as the state at its last entry. Leaves any other file alone. */
     static void upgrade(LogFile file, Function<LogImage, Bytes> replay) throws IOException {
-        Frames.Scan scan = Frames.scan(file.read());
+        ChecksummedFrames.Scan scan = ChecksummedFrames.scan(file.read());
         if (scan.payloads().isEmpty() || !Arrays.equals(scan.payloads().getFirst(), FORMAT_OF_0_4_0)) {
             return;
         }
@@ -120,7 +120,7 @@ final class DurableLog {
         log.sync();
     }
 
-    private static DurableLog replay(LogFile file, LongSupplier nanos, Frames.Scan scan) {
+    private static DurableLog replay(LogFile file, LongSupplier nanos, ChecksummedFrames.Scan scan) {
         DurableLog log = new DurableLog(file, nanos);
         scan.payloads().stream().skip(1).map(CODEC::decode).forEach(log::replay);
         return log;
@@ -264,13 +264,13 @@ final class DurableLog {
         long start = nanos.getAsLong();
         boolean headerChanged = !header.equals(syncedHeader);
         if (needsRewrite) {
-            file.replace(Frames.frame(FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, header))));
+            file.replace(ChecksummedFrames.frame(FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, header))));
         } else if (termChanged || entriesChanged || headerChanged) {
             List<Entry> added = entries.stream()
                     .filter(entry -> entry.position().index() > syncedIndex)
                     .toList();
             Change change = new Change(term, vote, syncedIndex, added, null, headerChanged ? header : null);
-            file.append(Frames.frame(CODEC.encode(change)));
+            file.append(ChecksummedFrames.frame(CODEC.encode(change)));
         } else {
             return;
         }

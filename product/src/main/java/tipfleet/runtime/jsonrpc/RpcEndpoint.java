@@ -1,5 +1,14 @@
 package tipfleet.runtime.jsonrpc;
 
+import java.util.Objects;
+import tipfleet.protocol.chain.Endpoint;
+import org.jspecify.annotations.Nullable;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import tipfleet.runtime.net.Transport;
+import tipfleet.runtime.net.Hosts;
+import tipfleet.runtime.net.HttpConnections.Answer;
+import tipfleet.runtime.net.HttpConnections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -7,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
@@ -54,8 +62,8 @@ public final class RpcEndpoint implements AutoCloseable {
      */
     public record RpcResponse(int status, Duration retryAfter, Map<Integer, JsonNode> replies, List<JsonNode> errors) {}
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpConnections plain;
+    private @Nullable HttpConnections secure;
     private final URI url;
     private final int maxResponseBytes;
     private final JsonMapper json;
@@ -66,6 +74,7 @@ public final class RpcEndpoint implements AutoCloseable {
             throw new SetupException("a JSON-RPC URL begins with http:// or https:// and a host");
         }
         this.url = url;
+        plain = new HttpConnections(Transport.apiLoop(), null, null, maxResponseBytes);
         this.maxResponseBytes = maxResponseBytes;
         json = new JsonMapper(JsonFactory.builder()
                 .streamReadConstraints(StreamReadConstraints.builder()
@@ -86,7 +95,7 @@ public final class RpcEndpoint implements AutoCloseable {
         for (RpcCall call : calls) {
             batch.add(Map.of("jsonrpc", "2.0", "id", batch.size(), "method", call.method(), "params", call.params()));
         }
-        HttpResponse<byte[]> response =
+        Answer response =
                 post(json.writeValueAsBytes(batch.size() == 1 ? batch.getFirst() : batch), timeout);
         Map<Integer, JsonNode> replies = new HashMap<>();
         List<JsonNode> errors = new ArrayList<>();
@@ -100,36 +109,39 @@ public final class RpcEndpoint implements AutoCloseable {
                 replies.put(id, reply);
             }
         }
-        String seconds = response.headers().firstValue("Retry-After").orElse("");
+        String seconds = response.headers().get("Retry-After", "");
         return new RpcResponse(
-                response.statusCode(),
+                response.status(),
                 seconds.matches("\\d{1,6}") ? Duration.ofSeconds(Long.parseLong(seconds)) : Duration.ZERO,
                 replies,
                 errors);
     }
 
     @Override
-    public void close() {
-        http.shutdownNow();
+    public synchronized void close() {
+        plain.close();
+        if (secure != null) {
+            secure.close();
+        }
     }
 
     /** Providers put their keys in the path, so this gives only the host. */
     @Override
     public String toString() {
-        return url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
+        return url.getRawAuthority().replaceFirst("^.*@", "");
     }
 
-    /** The JDK's client would follow a 301 or 302 with a GET, and lose the calls. */
-    private HttpResponse<byte[]> post(byte[] body, Duration timeout) throws IOException, InterruptedException {
+    /** Every redirect is followed with a POST, since a GET would lose the calls. */
+    private Answer post(byte[] body, Duration timeout) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         URI target = url;
         for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
-            HttpResponse<byte[]> response = postOnce(target, body, deadlineNanos);
-            Optional<String> location = response.headers().firstValue("Location");
-            if (!REDIRECTS.contains(response.statusCode()) || location.isEmpty()) {
+            Answer response = postOnce(target, body, deadlineNanos);
+            String location = response.headers().get("Location", "");
+            if (!REDIRECTS.contains(response.status()) || location.isEmpty()) {
                 return response;
             }
-            target = redirected(target, location.get());
+            target = redirected(target, location);
         }
         throw new IOException("over " + MAX_REDIRECTS + " redirects");
     }
@@ -141,40 +153,44 @@ public final class RpcEndpoint implements AutoCloseable {
         } catch (IllegalArgumentException e) {
             throw new IOException("a redirect to a malformed URL", e);
         }
-        if (!isHttp(to) || (from.getScheme().equals("https") && !to.getScheme().equals("https"))) {
+        if (!isHttp(to) || (Hosts.isSecure(from) && !Hosts.isSecure(to))) {
             throw new IOException("a redirect to a URL that is less safe, or not HTTP");
         }
         return to;
     }
 
-    private HttpResponse<byte[]> postOnce(URI target, byte[] body, long deadlineNanos)
+    private Answer postOnce(URI target, byte[] body, long deadlineNanos)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(target)
-                .header("Content-Type", "application/json")
-                .header("Accept-Encoding", "gzip")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-        boolean sameServer = target.getHost().equals(url.getHost()) && target.getPort() == url.getPort();
-        if (url.getUserInfo() != null && sameServer) {
-            byte[] password = url.getUserInfo().getBytes(UTF_8);
-            request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(password));
+        HttpRequest head = HttpConnections.head(HttpMethod.POST, target);
+        head.headers()
+                .set("Content-Type", "application/json")
+                .set("Content-Length", body.length)
+                .set("Accept-Encoding", "gzip")
+                .set("User-Agent", "tipfleet");
+        int at = url.getAuthority().lastIndexOf('@');
+        if (at >= 0 && server(target).equals(server(url))) {
+            byte[] password = url.getAuthority().substring(0, at).getBytes(UTF_8);
+            head.headers().set("Authorization", "Basic " + Base64.getEncoder().encodeToString(password));
         }
-        CompletableFuture<HttpResponse<byte[]>> pending =
-                http.sendAsync(request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), maxResponseBytes));
         try {
-            return pending.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException e) {
-            throw new IOException(String.valueOf(e.getCause()), e);
-        } catch (TimeoutException e) {
-            throw new HttpTimeoutException("timed out");
-        } finally {
-            pending.cancel(true);
+            return (Hosts.isSecure(target) ? secure() : plain)
+                    .exchangeOnce(server(target), head, body, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+        } catch (IOException e) {
+            throw e.getCause() instanceof TimeoutException ? new HttpTimeoutException("timed out") : e;
         }
     }
 
+    private synchronized HttpConnections secure() {
+        if (secure == null) {
+            secure = new HttpConnections(Transport.apiLoop(), null, HttpConnections.publicTls(), maxResponseBytes);
+        }
+        return secure;
+    }
+
     /** None when the body is not JSON, as with a proxy's error page. */
-    private Iterable<JsonNode> parse(HttpResponse<byte[]> response) throws IOException {
+    private Iterable<JsonNode> parse(Answer response) throws IOException {
         boolean compressed =
-                response.headers().firstValue("Content-Encoding").orElse("").equalsIgnoreCase("gzip");
+                response.headers().get("Content-Encoding", "").equalsIgnoreCase("gzip");
         InputStream raw = new ByteArrayInputStream(response.body());
         try (InputStream body = compressed ? new GZIPInputStream(raw) : raw) {
             JsonNode tree = json.readTree(body);
@@ -185,6 +201,16 @@ public final class RpcEndpoint implements AutoCloseable {
     }
 
     private static boolean isHttp(URI url) {
-        return url.getHost() != null && List.of("http", "https").contains(String.valueOf(url.getScheme()));
+        try {
+            server(url);
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    private static Endpoint server(URI url) {
+        String authority = Objects.requireNonNullElse(url.getRawAuthority(), "");
+        return Hosts.endpoint(URI.create(url.getScheme() + "://" + authority.replaceFirst("^.*@", "") + "/"));
     }
 }

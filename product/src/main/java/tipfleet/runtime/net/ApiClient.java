@@ -92,10 +92,8 @@ public final class ApiClient implements AutoCloseable {
         if (tls && !credentials.hasCertificates()) {
             throw new IOException(uri + " needs credentials with a certificate, from `tipfleet init`");
         }
-        String path = uri.getRawPath().isEmpty() ? "/" : uri.getRawPath();
-        HttpRequest head = new DefaultHttpRequest(
-                HttpVersion.HTTP_1_1, method, uri.getRawQuery() == null ? path : path + "?" + uri.getRawQuery());
-        HttpHeaders headers = head.headers().set(HttpHeaderNames.HOST, server.toString());
+        HttpRequest head = HttpConnections.head(method, uri);
+        HttpHeaders headers = head.headers();
         if (method.equals(HttpMethod.POST)) {
             headers.set(HttpHeaderNames.CONTENT_TYPE, contentType).setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         }

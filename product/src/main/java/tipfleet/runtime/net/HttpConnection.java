@@ -41,7 +41,6 @@ import tipfleet.runtime.net.HttpConnections.Sink;
 
 /** One of the {@link HttpConnections}. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-    private static final int MAX_ANSWER_BYTES = 1 << 28;
     private static final int PIECE_BYTES = 65_536;
 
     /** The transport copies a body off the heap whole, so a larger one goes in pieces. */
@@ -146,8 +145,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             if (exchange.sink != null && head.status().codeClass() == HttpStatusClass.SUCCESS) {
                 exchange.sink.write(piece.content().nioBuffer());
-            } else if (exchange.body.size() > MAX_ANSWER_BYTES) {
-                throw new IOException("its answer is over " + MAX_ANSWER_BYTES + " bytes");
+            } else if (exchange.body.size() > pool.maxAnswerBytes - piece.content().readableBytes()) {
+                throw new IOException("its answer is over " + pool.maxAnswerBytes + " bytes");
             } else {
                 exchange.body.writeBytes(ByteBufUtil.getBytes(piece.content()));
             }

@@ -1,5 +1,14 @@
 package tipfleet.runtime.net;
 
+import java.net.URI;
+import javax.net.ssl.SSLException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -42,6 +51,9 @@ public final class HttpConnections implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Answers are never compared.
     public record Answer(int status, HttpHeaders headers, byte[] body) {}
 
+    private static final int USUAL_MAX_ANSWER_BYTES = 1 << 28;
+
+    final int maxAnswerBytes;
     final EventLoop loop;
     final @Nullable InetAddress source;
     final @Nullable BiConsumer<Channel, Endpoint> tls;
@@ -51,13 +63,52 @@ public final class HttpConnections implements AutoCloseable {
 
     /** Binds each connection to {@code source} and lets {@code tls} secure it, where they are given. */
     public HttpConnections(EventLoop loop, @Nullable InetAddress source, @Nullable BiConsumer<Channel, Endpoint> tls) {
+        this(loop, source, tls, USUAL_MAX_ANSWER_BYTES);
+    }
+
+    public HttpConnections(EventLoop loop, @Nullable InetAddress source, @Nullable BiConsumer<Channel, Endpoint> tls, int maxAnswerBytes) {
+        this.maxAnswerBytes = maxAnswerBytes;
         this.loop = loop;
         this.source = source;
         this.tls = tls;
     }
 
+    /** Trusts what the JDK trusts, and checks the host's name. */
+    public static BiConsumer<Channel, Endpoint> publicTls() {
+        try {
+            SslContext context = SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.OPENSSL)
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build();
+            return (channel, to) ->
+                    channel.pipeline().addLast(context.newHandler(channel.alloc(), to.host(), to.port()));
+        } catch (SSLException e) {
+            throw new IllegalStateException("cannot set up TLS", e);
+        }
+    }
+
+    /** The start of a request for that URL, with its Host header. */
+    public static HttpRequest head(HttpMethod method, URI url) {
+        String path = url.getRawPath().isEmpty() ? "/" : url.getRawPath();
+        HttpRequest head = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1, method, url.getRawQuery() == null ? path : path + "?" + url.getRawQuery());
+        head.headers().set(HttpHeaderNames.HOST, url.getRawAuthority().replaceFirst("^.*@", ""));
+        return head;
+    }
+
+    /** For a request that must not arrive twice. */
+    public Answer exchangeOnce(Endpoint server, HttpRequest head, byte[] body, Duration timeout)
+            throws IOException, InterruptedException {
+        return exchange(server, head, new Body.Bytes(body), null, timeout, false);
+    }
+
     /** A kept connection may have been closed unnoticed, so a request that gets no answer on one is sent again on a new one. */
     public Answer exchange(Endpoint server, HttpRequest head, Body body, @Nullable Sink sink, Duration timeout)
+            throws IOException, InterruptedException {
+        return exchange(server, head, body, sink, timeout, true);
+    }
+
+    private Answer exchange(Endpoint server, HttpRequest head, Body body, @Nullable Sink sink, Duration timeout, boolean mayRepeat)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Deque<HttpConnection> waiting = idle.get(server);
@@ -67,7 +118,7 @@ public final class HttpConnections implements AutoCloseable {
                 try {
                     return kept.exchange(head, body, sink, deadlineNanos);
                 } catch (ExecutionException e) {
-                    if (kept.hasAnswerBegun()) {
+                    if (!mayRepeat || kept.hasAnswerBegun()) {
                         throw e;
                     }
                 }

@@ -26,7 +26,7 @@ public record VersionedFile(Path path, String format) {
         if (Files.notExists(path)) {
             return Optional.empty();
         }
-        List<byte[]> frames = Frames.scan(Files.readAllBytes(path)).payloads();
+        List<byte[]> frames = ChecksummedFrames.scan(Files.readAllBytes(path)).payloads();
         Function<byte[], T> decoder = frames.size() == 2 ? decoders.get(new String(frames.getFirst(), UTF_8)) : null;
         if (decoder == null) {
             LOG.warn("{} is damaged or of another format; it will be replaced", path);
@@ -37,6 +37,6 @@ public record VersionedFile(Path path, String format) {
 
     /** Durable once it returns. */
     public void write(byte[] content) throws IOException {
-        DurableFiles.write(path, Frames.frame(format.getBytes(UTF_8), content));
+        DurableFiles.write(path, ChecksummedFrames.frame(format.getBytes(UTF_8), content));
     }
 }

@@ -78,7 +78,7 @@ final class S3Requests implements AutoCloseable {
         this.server = Hosts.endpoint(bucket);
         this.region = region;
         this.credentials = credentials;
-        BiConsumer<Channel, Endpoint> tls = Hosts.isSecure(bucket) ? publicTls() : null;
+        BiConsumer<Channel, Endpoint> tls = Hosts.isSecure(bucket) ? HttpConnections.publicTls() : null;
         calls = new HttpConnections(Transport.apiLoop(), null, tls);
         transfers = new HttpConnections(Transfers.LOOP, null, tls);
     }
@@ -145,19 +145,5 @@ final class S3Requests implements AutoCloseable {
         }
         clock = Clock.offset(present, skew);
         return true;
-    }
-
-    /** Trusts what the JDK trusts, and checks the host's name. */
-    private static BiConsumer<Channel, Endpoint> publicTls() {
-        try {
-            SslContext context = SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.OPENSSL)
-                    .endpointIdentificationAlgorithm("HTTPS")
-                    .build();
-            return (channel, to) ->
-                    channel.pipeline().addLast(context.newHandler(channel.alloc(), to.host(), to.port()));
-        } catch (SSLException e) {
-            throw new IllegalStateException("cannot set up TLS", e);
-        }
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.net.Codec;
-import tipfleet.runtime.os.Frames;
+import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
@@ -69,7 +69,7 @@ public final class ArchivedCatalogs {
         HexFormat hex = HexFormat.of();
         String key = PREFIX + hex.toHexDigits(~joined.settledCount()) + "-"
                 + hex.toHexDigits(joined.runs().size());
-        archive.put(key, Frames.frame(CODEC.encode(joined)), TIMEOUT);
+        archive.put(key, ChecksummedFrames.frame(CODEC.encode(joined)), TIMEOUT);
         learn(joined);
     }
 
@@ -83,7 +83,7 @@ public final class ArchivedCatalogs {
 
     private Catalog read(List<StoredObject> listed) throws IOException {
         for (StoredObject object : listed) {
-            List<byte[]> frames = Frames.scan(archive.get(object.key(), TIMEOUT).orElse(new byte[0]))
+            List<byte[]> frames = ChecksummedFrames.scan(archive.get(object.key(), TIMEOUT).orElse(new byte[0]))
                     .payloads();
             if (frames.size() == 1) {
                 return CODEC.decode(frames.getFirst());

@@ -18,7 +18,7 @@ import tipfleet.coordinator.raft.LogImage.Position;
 import tipfleet.coordinator.raft.LogImage.Snapshot;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.runtime.os.Frames;
+import tipfleet.runtime.os.ChecksummedFrames;
 
 class DurableLogTest {
     private final MemoryLogFile file = new MemoryLogFile();
@@ -90,7 +90,7 @@ class DurableLogTest {
 
     @Test
     void anotherVersionIsRefusedAndNotTakenForDamage() {
-        file.content = Frames.frame("tipfleet raft log, version 3".getBytes(UTF_8));
+        file.content = ChecksummedFrames.frame("tipfleet raft log, version 3".getBytes(UTF_8));
         assertThatThrownBy(() -> open(file)).hasMessageContaining("format");
     }
 

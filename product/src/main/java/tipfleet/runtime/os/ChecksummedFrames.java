@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Where each sync appends exactly one frame, a crash can tear only the last. A sound frame after a bad one then
  * proves that synced bytes were damaged.
  */
-public final class Frames {
+public final class ChecksummedFrames {
     private static final int HEADER_BYTES = 12;
 
     /** The payloads before the first bad frame, and whether a sound frame follows that one. */
     public record Scan(List<byte[]> payloads, boolean damaged) {}
 
-    private Frames() {}
+    private ChecksummedFrames() {}
 
     public static byte[] frame(byte[]... payloads) {
         int size =
