@@ -39,14 +39,14 @@ async function mined<T>(waiting: Promise<T>): Promise<T> {
 }
 
 async function withViem(url: string): Promise<void> {
-  let sawPending = (): void => undefined;
-  const pendingSeen = new Promise<void>((resolve) => (sawPending = resolve));
+  let lastPending = "";
   const client = createWalletClient({
     account: mnemonicToAccount(MNEMONIC, { addressIndex: 1 }),
     chain: foundry,
     transport: http(url, {
       async onFetchResponse(response) {
-        if ((await response.clone().text()).includes('"blockHash":null')) sawPending();
+        const text = await response.clone().text();
+        if (text.includes('"blockHash":null')) lastPending = text;
       },
     }),
     pollingInterval: POLL_MS,
@@ -67,7 +67,7 @@ async function withViem(url: string): Promise<void> {
   let reason = "";
   const waiting = client.waitForTransactionReceipt({ hash: cheap, onReplaced: (news) => (reason = news.reason) });
   // As with any node, viem can notice a replacement only once it has seen the original.
-  await pendingSeen;
+  while (!lastPending.includes(cheap)) await sleep(POLL_MS);
   const dear = await client.sendTransaction({ to: payee(2), value: 9n, nonce, ...DEARER });
   assert.equal((await mined(waiting)).transactionHash, dear);
   assert.equal(reason, "repriced");

@@ -32,11 +32,14 @@ class UpOnS3IT {
                 minio.close();
                 Block last = fleet.publishBranch(ledger, first, 3);
                 assertThat(fleet.query("replica-0", "/v1/tip").text()).contains(last.hash());
-                fleet.awaitView("coordinator-0", view -> view.path("alarms").toString().contains("archive_away"));
+                fleet.awaitView(
+                        "coordinator-0", view -> view.path("alarms").toString().contains("archive_away"));
                 minio.start();
 
                 for (Block block : last.chain().toList()) {
-                    eventually(() -> new ArchivedBlocks(bucket).versions(Hash.parse(block.hash()), TIMEOUT), files -> files.size() == 1);
+                    eventually(
+                            () -> new ArchivedBlocks(bucket).versions(Hash.parse(block.hash()), TIMEOUT),
+                            files -> files.size() == 1);
                 }
                 fleet.awaitView("coordinator-0", view -> view.path("alarms").isEmpty());
                 assertThat(fleet.directory().resolve("archive")).doesNotExist();

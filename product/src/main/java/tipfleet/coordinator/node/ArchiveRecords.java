@@ -104,8 +104,8 @@ public final class ArchiveRecords implements RecoveryArchive {
             return null;
         }
         String key = newest.getFirst().key();
-        List<byte[]> frames =
-                ChecksummedFrames.scan(archive.get(key, TIMEOUT).orElse(new byte[0])).payloads();
+        List<byte[]> frames = ChecksummedFrames.scan(archive.get(key, TIMEOUT).orElse(new byte[0]))
+                .payloads();
         Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
                 ? CODEC.decode(frames.getLast())
                 : null;

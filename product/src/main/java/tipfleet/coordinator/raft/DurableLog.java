@@ -264,7 +264,8 @@ final class DurableLog {
         long start = nanos.getAsLong();
         boolean headerChanged = !header.equals(syncedHeader);
         if (needsRewrite) {
-            file.replace(ChecksummedFrames.frame(FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, header))));
+            file.replace(ChecksummedFrames.frame(
+                    FORMAT, CODEC.encode(new Change(term, vote, 0, entries, snapshot, header))));
         } else if (termChanged || entriesChanged || headerChanged) {
             List<Entry> added = entries.stream()
                     .filter(entry -> entry.position().index() > syncedIndex)

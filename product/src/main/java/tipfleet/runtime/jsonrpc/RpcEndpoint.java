@@ -1,23 +1,13 @@
 package tipfleet.runtime.jsonrpc;
 
-import java.util.Objects;
-import tipfleet.protocol.chain.Endpoint;
-import org.jspecify.annotations.Nullable;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import tipfleet.runtime.net.Transport;
-import tipfleet.runtime.net.Hosts;
-import tipfleet.runtime.net.HttpConnections.Answer;
-import tipfleet.runtime.net.HttpConnections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,13 +15,16 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.Hosts;
+import tipfleet.runtime.net.HttpConnections;
+import tipfleet.runtime.net.HttpConnections.Answer;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.SetupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
@@ -95,8 +88,7 @@ public final class RpcEndpoint implements AutoCloseable {
         for (RpcCall call : calls) {
             batch.add(Map.of("jsonrpc", "2.0", "id", batch.size(), "method", call.method(), "params", call.params()));
         }
-        Answer response =
-                post(json.writeValueAsBytes(batch.size() == 1 ? batch.getFirst() : batch), timeout);
+        Answer response = post(json.writeValueAsBytes(batch.size() == 1 ? batch.getFirst() : batch), timeout);
         Map<Integer, JsonNode> replies = new HashMap<>();
         List<JsonNode> errors = new ArrayList<>();
         for (JsonNode reply : parse(response)) {
@@ -159,8 +151,7 @@ public final class RpcEndpoint implements AutoCloseable {
         return to;
     }
 
-    private Answer postOnce(URI target, byte[] body, long deadlineNanos)
-            throws IOException, InterruptedException {
+    private Answer postOnce(URI target, byte[] body, long deadlineNanos) throws IOException, InterruptedException {
         HttpRequest head = HttpConnections.head(HttpMethod.POST, target);
         head.headers()
                 .set("Content-Type", "application/json")
@@ -189,8 +180,7 @@ public final class RpcEndpoint implements AutoCloseable {
 
     /** None when the body is not JSON, as with a proxy's error page. */
     private Iterable<JsonNode> parse(Answer response) throws IOException {
-        boolean compressed =
-                response.headers().get("Content-Encoding", "").equalsIgnoreCase("gzip");
+        boolean compressed = response.headers().get("Content-Encoding", "").equalsIgnoreCase("gzip");
         InputStream raw = new ByteArrayInputStream(response.body());
         try (InputStream body = compressed ? new GZIPInputStream(raw) : raw) {
             JsonNode tree = json.readTree(body);

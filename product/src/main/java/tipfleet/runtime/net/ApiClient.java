@@ -4,12 +4,10 @@ import static tipfleet.runtime.net.CredentialRole.FEED;
 import static tipfleet.runtime.net.CredentialRole.GATEWAY;
 import static tipfleet.runtime.net.CredentialRole.REPLICA;
 
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;

@@ -145,7 +145,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             if (exchange.sink != null && head.status().codeClass() == HttpStatusClass.SUCCESS) {
                 exchange.sink.write(piece.content().nioBuffer());
-            } else if (exchange.body.size() > pool.maxAnswerBytes - piece.content().readableBytes()) {
+            } else if (exchange.body.size()
+                    > pool.maxAnswerBytes - piece.content().readableBytes()) {
                 throw new IOException("its answer is over " + pool.maxAnswerBytes + " bytes");
             } else {
                 exchange.body.writeBytes(ByteBufUtil.getBytes(piece.content()));

@@ -1,20 +1,19 @@
 package tipfleet.runtime.net;
 
-import java.net.URI;
-import javax.net.ssl.SSLException;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
 
@@ -66,7 +66,11 @@ public final class HttpConnections implements AutoCloseable {
         this(loop, source, tls, USUAL_MAX_ANSWER_BYTES);
     }
 
-    public HttpConnections(EventLoop loop, @Nullable InetAddress source, @Nullable BiConsumer<Channel, Endpoint> tls, int maxAnswerBytes) {
+    public HttpConnections(
+            EventLoop loop,
+            @Nullable InetAddress source,
+            @Nullable BiConsumer<Channel, Endpoint> tls,
+            int maxAnswerBytes) {
         this.maxAnswerBytes = maxAnswerBytes;
         this.loop = loop;
         this.source = source;
@@ -108,7 +112,8 @@ public final class HttpConnections implements AutoCloseable {
         return exchange(server, head, body, sink, timeout, true);
     }
 
-    private Answer exchange(Endpoint server, HttpRequest head, Body body, @Nullable Sink sink, Duration timeout, boolean mayRepeat)
+    private Answer exchange(
+            Endpoint server, HttpRequest head, Body body, @Nullable Sink sink, Duration timeout, boolean mayRepeat)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Deque<HttpConnection> waiting = idle.get(server);

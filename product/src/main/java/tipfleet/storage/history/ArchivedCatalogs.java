@@ -83,7 +83,8 @@ public final class ArchivedCatalogs {
 
     private Catalog read(List<StoredObject> listed) throws IOException {
         for (StoredObject object : listed) {
-            List<byte[]> frames = ChecksummedFrames.scan(archive.get(object.key(), TIMEOUT).orElse(new byte[0]))
+            List<byte[]> frames = ChecksummedFrames.scan(
+                            archive.get(object.key(), TIMEOUT).orElse(new byte[0]))
                     .payloads();
             if (frames.size() == 1) {
                 return CODEC.decode(frames.getFirst());
