@@ -72,7 +72,7 @@ For the earlier runs, with no gateway:
 - 3% more requests at the replicas in that run, and 10% on noisy hosts.
 - Processor time: 0.65 of a core for 10,000 requests/s on those virtual machines, so 12 cores for the fleet. They ran on the clients' hosts, so a network hop is not in the figures.
 - A stall of the gateway's own machine cannot be hedged. It belongs on a machine without a quota.
-- With no stalls, up to 0.15 ms more at p99 in [the comparison](../docs/gateway.md#figures). Another run of it shared its cores with a build: the gateway had a p99 of 2.8 ms and a
+- With no stalls, up to 0.15 ms more at p99 in 0.4.0's comparison with HAProxy and nginx. Another run of it shared its cores with a build: the gateway had a p99 of 2.8 ms and a
   p99.9 of 57 ms under stalls, and 31,600 requests/s against 22,200 and 33,000.
 
 ## A lossy link

@@ -71,8 +71,17 @@ load of about 20, so we compare processor time. One run of 12 s a row, and each 
 At its highest rate, with uniform keys that the cache cannot help, the gateway took 21 to 29 µs a request where nginx as a proxy took 43 to 52, in four
 alternating rounds. About 60% of that is the kernel, and no Java method has over 4%.
 
-One replica on one core, importing 25 MB blocks behind a gateway, spent 26% of the core on queries at 30,000 requests a second. At 50,000 the gateway's two
-cores, which other work shared, ran out first; the replica was at 32% with 2 MB blocks. So we have no passing run at 50,000.
+Then one replica on one core, importing 25 MB blocks, in single runs of 8 to 15 s at a load of about 14. No request failed.
+
+| Requests a second | Queries' share of the core | Wait p50; p99 |
+| --- | --- | --- |
+| 30,000 behind a gateway with three threads | 32% | 1.3; 3.2 ms |
+| 50,000 behind it | 40% | 2.5; 16 ms |
+| 20,000 over plain HTTP, while a segment was sealed | 75%, and 7% for polls | 23; 228 ms |
+
+The goal for the last two rows was a p99 of 10 ms, so both are misses. Behind the gateway the replica has half its core left, and we did not trace the 16 ms. An earlier
+run at 50,000, with two gateway threads on cores that other work shared, ran out of gateway and failed requests. Over plain HTTP a request costs 37 µs, against 8 behind
+a gateway, so the core was full; an earlier run had 60% and a p99 of 16 ms.
 
 **The cache** is the replica's own cache of history pages, put to a second use. It takes an answer at its second miss, which keeps the keys that never come again out of it.
 It adds nothing to the proof: a cached request waits for its own poll, and is answered from the entry for the tip that the poll found. We had planned a rule that
@@ -108,3 +117,14 @@ The serial collector's pauses are 0.2% of the time, and a gateway hedges them. Z
 optimising compiler, queries cost no more at this rate, since cold processor caches set their cost, but the relay costs four times as much, presumably in its digests.
 
 The gateway keeps ZGC. The serial collector took 19 to 30 µs a request against 21 to 29, and paused for 2 to 3 ms twice a second, which no hedge can hide.
+
+## Warming the link
+
+The replica's warm-up speaks only HTTP, so we expected its compiled code to be thrown away when a gateway's first calls came. With a link added to the warm-up, a call cost
+15 µs in the first two seconds against 17 and 18 without, and the warm-up took half a second longer. That did not earn its 60 lines.
+
+## Mutation testing of admission
+
+PIT made 119 mutants of `SnapshotBackend`, `Rounds`, `Crowd`, `Workers` and `CostlyPace`, and 27 survived. None of those changed which tip answers. Most moved a threshold by one
+unit. Three mattered, and now have tests: a backlog that never gave its room back, strikes that a timely round did not clear, and a ledger that was always reported lost.
+A run that included `HedgedCall` did not finish in 15 minutes, since each broken hedge makes a test wait for its time-out.

@@ -22,7 +22,7 @@ import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoreSettings;
 
-/** The real store and query server with no coordinator, lease or clock: the yardstick for what the tip check costs. */
+/** The real store and query server with no coordinator: the yardstick for what the tip check costs. */
 record UncheckedServer(Admitted admitted) implements TipGate {
     /** Takes a copy of a replica's data folder, the block to answer from, and a port. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -46,14 +46,9 @@ record UncheckedServer(Admitted admitted) implements TipGate {
     }
 
     @Override
-    public Admitted tryAdmit() {
-        admitted.snapshot().tryRetain();
-        return admitted;
-    }
-
-    @Override
     public void admit(Consumer<Admission> callback) {
-        callback.accept(tryAdmit());
+        admitted.snapshot().tryRetain();
+        callback.accept(admitted);
     }
 
     @Override

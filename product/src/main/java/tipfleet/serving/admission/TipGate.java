@@ -12,11 +12,6 @@ public interface TipGate {
     /** The code of a refusal that says nothing against the replica. */
     String UNKNOWN_TIP = "unknown_tip";
 
-    /** The tip, pinned, if a lease is running now. Never blocks or allocates. The caller closes the result. */
-    default @Nullable Admitted tryAdmit() {
-        return null;
-    }
-
     /**
      * Decides for every request that arrived before this call: confirms the tip with the coordinator, or refuses
      * within a bounded time. Calls back once, on any thread; the callback must not block.

@@ -121,7 +121,7 @@ final class OffloadedCall extends ReadMeter {
         boolean mayWait = running.workers().equals(source.waiters) || isCostly(running.workers());
         try {
             charged((long) RPC_BODY_WEIGHT * call.body().length());
-            Outcome outcome = mayWait
+            CallOutcome outcome = mayWait
                     ? SlowReads.allow(running.deadlineNanos(), () -> measure(this::read))
                     : source.disk.watch(() -> measure(this::read));
             end(outcome.answer(), () -> recipient.answered(outcome.tip(), outcome.answer()));
@@ -136,8 +136,8 @@ final class OffloadedCall extends ReadMeter {
         }
     }
 
-    private Outcome read() {
-        return Outcome.of(call, admitted, source, new Bodies());
+    private CallOutcome read() {
+        return CallOutcome.of(call, admitted, source, new Bodies());
     }
 
     private boolean isCostly(Workers workers) {

@@ -64,10 +64,10 @@ final class SnapshotAnswers {
     }
 
     private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, int arrivalsLeft) {
-        Outcome outcome;
+        CallOutcome outcome;
         try {
             meter.readBytes = 0;
-            outcome = source.disk.watch(() -> meter.measure(() -> Outcome.of(call, admitted, source, bodies)));
+            outcome = source.disk.watch(() -> meter.measure(() -> CallOutcome.of(call, admitted, source, bodies)));
         } catch (NotCoveredException e) {
             CompletableFuture<?> arrival = e.arrival();
             if (arrival != null && arrivalsLeft > 0 && admitted.snapshot().tryRetain()) {

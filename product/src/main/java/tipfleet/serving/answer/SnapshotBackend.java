@@ -44,12 +44,6 @@ public final class SnapshotBackend implements Backend {
 
     @Override
     public void answer(Call call, Recipient recipient) {
-        try (Admitted admitted = gate.tryAdmit()) {
-            if (admitted != null) {
-                answers.answer(call, admitted, recipient);
-                return;
-            }
-        }
         if (unasked.isEmpty()) {
             loop.execute(this::askGate);
         }

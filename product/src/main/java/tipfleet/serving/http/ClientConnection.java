@@ -44,7 +44,7 @@ final class ClientConnection {
     private final boolean surplus;
     private final RequestQueue requests;
     private final ResponseWriter writer;
-    private final Patience patience = new Patience();
+    private final ClientTimeouts timeouts = new ClientTimeouts();
     private final Runnable serveAgain = this::serveAgain;
     private State state = State.OPEN;
     private boolean serving;
@@ -240,19 +240,19 @@ final class ClientConnection {
     }
 
     /** Closes the connection if the client has kept it waiting for too long. Called a few times a timeout. */
-    void checkPatience(long nowNanos) {
-        Patience.Wait wait = waitingFor();
-        if (!patience.ranOut(wait, writer.heldBytes(), nowNanos, port.limits)) {
+    void checkTimeouts(long nowNanos) {
+        ClientTimeouts.Wait wait = waitingFor();
+        if (!timeouts.ranOut(wait, writer.heldBytes(), nowNanos, port.limits)) {
             return;
         }
-        if (wait == Patience.Wait.REST_OF_REQUEST) {
+        if (wait == ClientTimeouts.Wait.REST_OF_REQUEST) {
             port.metrics.dropped("slow_request");
             String message = "the request did not arrive within "
                     + port.limits.stallTimeout().toMillis() + " ms";
             received(ParsedRequest.internal(
                     new Route.Rejected(Status.REQUEST_TIMEOUT, "request_timeout", message), true));
             finish();
-        } else if (wait == Patience.Wait.READING) {
+        } else if (wait == ClientTimeouts.Wait.READING) {
             drop("slow_reader");
         } else {
             channel.close();
@@ -329,7 +329,7 @@ final class ClientConnection {
     private void sendFinished() {
         PendingRequest finished;
         while (writer.hasRoom() && (finished = requests.takeFinished()) != null) {
-            patience.progressed();
+            timeouts.progressed();
             // Told in time, a client takes its next request elsewhere, and does not lose it in the stop.
             if (port.draining
                     && requests.isEmpty()
@@ -350,17 +350,17 @@ final class ClientConnection {
         dispatcher.responses.streamEnd(writer, refused);
     }
 
-    private Patience.Wait waitingFor() {
+    private ClientTimeouts.Wait waitingFor() {
         if (!writer.hasRoom()) {
-            return Patience.Wait.READING;
+            return ClientTimeouts.Wait.READING;
         }
         if (state == State.ENDED || (surplus && requests.isEmpty())) {
-            return Patience.Wait.CLOSING;
+            return ClientTimeouts.Wait.CLOSING;
         }
         if (open != null || !requests.isEmpty()) {
-            return Patience.Wait.NOTHING;
+            return ClientTimeouts.Wait.NOTHING;
         }
-        return requests.midRequest() ? Patience.Wait.REST_OF_REQUEST : Patience.Wait.NEXT_REQUEST;
+        return requests.midRequest() ? ClientTimeouts.Wait.REST_OF_REQUEST : ClientTimeouts.Wait.NEXT_REQUEST;
     }
 
     /**

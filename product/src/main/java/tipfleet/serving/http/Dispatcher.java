@@ -218,7 +218,7 @@ final class Dispatcher {
 
     private void tick() {
         long nowNanos = System.nanoTime();
-        List.copyOf(connections).forEach(connection -> connection.checkPatience(nowNanos));
+        List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));
         wakeStreams();
     }
 

@@ -9,9 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import tipfleet.serving.admission.ManualGate.Mode;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 
@@ -97,12 +94,10 @@ class CrowdTest {
         assertThat(refused).isEmpty();
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"LEASE", "CONFIRM"})
-    void everyRequestOfARealCrowdGetsOneResponseAndSomeAreRefused(Mode mode) throws IOException {
+    @Test
+    void everyRequestOfARealCrowdGetsOneResponseAndSomeAreRefused() throws IOException {
         // These limits never refuse for the length of a round.
         try (TestServer replica = new TestServer()) {
-            replica.gate.mode = mode;
             replica.snapshot.readTime = Duration.ofMillis(1);
             List<Wire> clients = new ArrayList<>();
             while (clients.size() < MANY) {

@@ -22,7 +22,6 @@ public final class ManualGate implements TipGate {
     public static final Refused CUT_OFF = new Refused("coordinator_unreachable", "cut \"off\"");
 
     public enum Mode {
-        LEASE,
         CONFIRM,
         /** Each call waits for {@link #nextCall}. */
         HOLD,
@@ -31,7 +30,7 @@ public final class ManualGate implements TipGate {
 
     public final List<DamagedDataException> damage = new CopyOnWriteArrayList<>();
     public final BlockingQueue<Consumer<Admission>> held = new LinkedBlockingQueue<>();
-    public volatile Mode mode = Mode.LEASE;
+    public volatile Mode mode = Mode.CONFIRM;
 
     /** Every block that has been on the chain. */
     public final Map<Hash, Block> stored = new ConcurrentHashMap<>();
@@ -70,14 +69,14 @@ public final class ManualGate implements TipGate {
     }
 
     @Override
-    public Admitted tryAdmit() {
-        return mode == Mode.LEASE ? pin() : null;
+    public Admitted tryAdmit(long epoch, Hash block) {
+        return mode == Mode.CONFIRM && tip().epoch() == epoch ? pin() : null;
     }
 
     @Override
     public void admit(Consumer<Admission> callback) {
         switch (mode) {
-            case LEASE, CONFIRM -> callback.accept(pin());
+            case CONFIRM -> callback.accept(pin());
             case HOLD -> held.add(callback);
             case REFUSE -> callback.accept(CUT_OFF);
         }

@@ -83,7 +83,7 @@ class OpenApiTest {
                 "POST",
                 "/rpc",
                 replica.connect().send(Wire.post("/rpc", notification)).read());
-        for (Mode mode : List.of(Mode.LEASE, Mode.REFUSE)) {
+        for (Mode mode : List.of(Mode.CONFIRM, Mode.REFUSE)) {
             replica.gate.mode = mode;
             for (String target : targets) {
                 api.check("GET", target, replica.get(target));

@@ -15,8 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.admission.ManualGate.Mode;
 import tipfleet.serving.admission.TipGate.Admission;
@@ -69,10 +67,8 @@ class AdmissionTest {
         assertThat(replica.metrics()).contains("tipfleet_query_gate_wait_seconds_count 10");
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"LEASE", "CONFIRM"})
-    void pipelinedResponsesKeepTheirOrderWhateverEachWaitsFor(Mode mode) throws IOException {
-        gate.mode = mode;
+    @Test
+    void pipelinedResponsesKeepTheirOrderWhateverEachWaitsFor() throws IOException {
         String round = BLOCK_NUMBER
                 + request("GET", "/v1/blocks/x")
                 + request("GET", "/metrics")

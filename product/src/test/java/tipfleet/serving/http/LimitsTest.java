@@ -164,14 +164,14 @@ class LimitsTest {
 
     /** If the connection went on, the next answer would be taken for the missing one. */
     @ParameterizedTest
-    @EnumSource(names = {"LEASE", "HOLD"})
+    @EnumSource(names = {"CONFIRM", "HOLD"})
     void aResponseThatCannotBeWrittenEndsItsConnectionAndNoOther(Mode mode) throws Exception {
         try (TestServer replica = new TestServer(TestServer.PATIENT, new OutOfMemory())) {
             replica.gate.mode = mode;
             Wire client = replica.connect().send(post("/rpc", "{}") + request("GET", "/v1/tip"));
             if (mode == Mode.HOLD) {
                 replica.gate.nextCall().accept(ManualGate.CUT_OFF);
-                replica.gate.mode = Mode.LEASE;
+                replica.gate.mode = Mode.CONFIRM;
             }
 
             assertThat(client.readAll()).isEmpty();

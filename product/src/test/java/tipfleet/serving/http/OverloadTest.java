@@ -9,9 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import tipfleet.serving.admission.ManualGate.Mode;
 import tipfleet.serving.admission.Rounds;
 import tipfleet.serving.rpc.JsonRpc;
 
@@ -22,12 +19,10 @@ class OverloadTest {
     private long nowNanos;
     private final Rounds rounds = new Rounds(DELAY, () -> nowNanos);
 
-    @ParameterizedTest
-    @EnumSource(names = {"LEASE", "CONFIRM"})
-    void lastingOverloadIsRefusedInPartAndServiceThenReturns(Mode mode) throws IOException {
+    @Test
+    void lastingOverloadIsRefusedInPartAndServiceThenReturns() throws IOException {
         try (TestServer replica =
                 new TestServer(new QueryLimits(99, 1024, 1 << 20, LONG, LONG, DELAY), new JsonRpc())) {
-            replica.gate.mode = mode;
             replica.snapshot.readTime = DELAY.dividedBy(2);
             List<Wire> clients = new ArrayList<>();
             while (clients.size() < 40) {
@@ -58,6 +53,24 @@ class OverloadTest {
     void aPauseRefusesNobody() {
         assertThat(refusedInRound(4, turn -> turn == 0 ? DELAY.multipliedBy(20) : Duration.ZERO, Duration.ZERO))
                 .isEmpty();
+    }
+
+    @Test
+    void roundsThatEndInTimeClearTheStrikesSoRepeatedPausesRefuseNobody() {
+        for (int pause = 0; pause < 10; pause++) {
+            assertThat(refusedInRound(4, turn -> turn == 0 ? DELAY.multipliedBy(2) : Duration.ZERO, Duration.ZERO))
+                    .isEmpty();
+            refusedInRound(4, _ -> Duration.ZERO, Duration.ZERO);
+        }
+    }
+
+    @Test
+    void slowRoundsInARowAreOverload() {
+        for (int round = 0; round < 4; round++) {
+            refusedInRound(1, _ -> DELAY.multipliedBy(2), Duration.ZERO);
+        }
+
+        assertThat(refusedInRound(2, _ -> DELAY.multipliedBy(2), Duration.ZERO)).containsExactly(1);
     }
 
     @Test

@@ -72,7 +72,8 @@ class ThroughGatewayTest {
     }
 
     @Test
-    void gatewayPassesOnThatTheLedgerIsLost() {
+    void gatewayPassesOnThatTheLedgerIsLost() throws IOException {
+        assertThat(replica.get("/v1/tip").headers()).doesNotContainKey("Ledger-Lost");
         replica.gate.ledgerLost = true;
 
         TestServer.eventually()

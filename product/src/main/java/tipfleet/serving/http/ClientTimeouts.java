@@ -1,7 +1,7 @@
 package tipfleet.serving.http;
 
 /** Times how long one client keeps the server waiting. It is sampled by a timer, so requests read no clock for it. */
-final class Patience {
+final class ClientTimeouts {
     /** A large answer earns time at this pace, which is a poor mobile link's. */
     private static final long NANOS_PER_UNSENT_BYTE = 1_000_000_000 / (64 << 10);
 

@@ -16,18 +16,18 @@ import tipfleet.serving.api.Status;
  *
  * @param tip null if the answer names no block
  */
-record Outcome(@Nullable TipName tip, Answer answer) {
+record CallOutcome(@Nullable TipName tip, Answer answer) {
     /** It has no effects, so it may be given up at any read, and run again. The body may belong to {@code bodies}. */
-    static Outcome of(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
+    static CallOutcome of(Call call, Admitted at, SnapshotSource source, Bodies bodies) {
         TipName tip = TipName.of(at.tip());
         return switch (call.route()) {
-            case Route.Query query -> new Outcome(tip, new Queries(bodies).answer(query, at));
+            case Route.Query query -> new CallOutcome(tip, new Queries(bodies).answer(query, at));
             case Route.Stream stream ->
-                new Outcome(tip, EventStream.turn(stream, call.position(), at, source.gate.ledgerLost(), bodies));
+                new CallOutcome(tip, EventStream.turn(stream, call.position(), at, source.gate.ledgerLost(), bodies));
             case Route.Rpc _ -> {
                 RpcHandler.Reply reply = source.rpc.answer(call.body().array(), call.position(), at);
                 Answer answer = new Answer(Status.of(reply.status()), ByteBuffer.wrap(reply.body()));
-                yield new Outcome(reply.namesBlock() ? tip : null, answer);
+                yield new CallOutcome(reply.namesBlock() ? tip : null, answer);
             }
         };
     }
