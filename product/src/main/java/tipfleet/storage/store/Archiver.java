@@ -5,6 +5,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.SharedHistory;
 import tipfleet.storage.history.TaskStep;
 import tipfleet.storage.run.Catalog;
@@ -21,6 +22,7 @@ final class Archiver {
     private final SharedHistory history;
     private final Settler settler;
     private final RunPolicy policy;
+    private final DiskBudget budget;
 
     /** The entries below this have been cut here, and are sealed. */
     private long cutCount;
@@ -29,7 +31,8 @@ final class Archiver {
     private volatile long skippedCount;
     private volatile long warmedCount;
 
-    Archiver(SharedHistory history, Settler settler, RunPolicy policy) {
+    Archiver(SharedHistory history, Settler settler, RunPolicy policy, DiskBudget budget) {
+        this.budget = budget;
         this.history = history;
         this.settler = settler;
         this.policy = policy;
@@ -51,6 +54,12 @@ final class Archiver {
 
     TaskStep step() throws IOException {
         Window window = settler.keeper().window();
+        // With no room for a cache, parts that others have sealed are not worth cutting, and their blocks should go at
+        // once.
+        boolean full = budget.cacheLimitBytes() == 0;
+        if (full && history.duties().areKnown()) {
+            history.refreshCatalog(false);
+        }
         Catalog newest = history.newestCatalog();
         if (newest.settledCount() > window.settledCount() && newest.settledCount() <= skipLimit) {
             skipTo(newest, window);
@@ -59,7 +68,7 @@ final class Archiver {
         cutCount = Math.max(cutCount, window.catalog().settledCount());
         if (!newest.equals(window.catalog())
                 && newest.settledCount() <= window.settledCount()
-                && isCut(newest, window)) {
+                && (full || isCut(newest, window))) {
             settler.adopt(newest);
             history.dropReplaced();
             history.trim();

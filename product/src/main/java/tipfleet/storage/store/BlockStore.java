@@ -81,7 +81,7 @@ public final class BlockStore implements AutoCloseable {
         history =
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
         sealed = new SealedHistory(history, sealedFile, files);
-        archiver = new Archiver(history, settler, settings.policy());
+        archiver = new Archiver(history, settler, settings.policy(), budget);
         upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files, counters);
         scrubber = new Scrubber(keeper, cache, files);
         budget.count(
