@@ -64,15 +64,38 @@ These changes were not timed apart.
 **Cutting made 85% of all garbage.** A JVM with default inlining removed most of the objects made for each key, so the store's benchmark looked
 fine. Under a replica's options a young collection of 2 ms came every 120 ms while a segment was cut. The scan now makes no objects, reads the
 transactions once for both sharded kinds, and copies whole ones as it passes, instead of reading each again.
+Side by side, among 40 replicas, that took cutting from 48.5 to 33.6 ms a block. On small machines it had been 6.5% of the core, the largest single use.
 
-Tests with tight budgets found three ways to get stuck:
+Tests with tight budgets found four ways to get stuck:
 
 - Evicting a block file needs its record, and the records had been evicted first. With the archive away, nothing could be freed. They now stay.
 - The cache left room for eight blocks of the usual size. With an empty window that was none, and a wiped replica never imported again. A refused block now
   counts, however large.
 - A part that was larger than its estimate was evicted on arrival and downloaded again, for ever.
+- Parts that were being written counted both as used and as scratch room, so a merge on a full disk refused blocks.
 
 For a while the tests' "tight" budget left no cache at all, so they covered the archive well and the mix of local and remote runs not at all.
+
+## Look-ups
+
+Mapped runs replaced RocksDB. Old and absent transactions became four to six times cheaper, and balances and recent transactions no cheaper, in the
+runs that the manual quotes. The machine's speed differed twofold between runs: on a quiet one the same reads took 2.3 µs for a balance, 4.6 for an old transaction, 0.7 for an
+absent one and 15 for a history page. Release 0.4.0 was not timed beside that run, so we do not claim that look-ups were halved overall. A page at a random depth
+of the busiest account became 4.5 times dearer, which is the price of bounding its pointers.
+
+## Does the warm-up still earn its place?
+
+A replica on one core was killed and restarted under full-size blocks, and then asked about 800 times a second for 5 s. There were two runs of each.
+
+| `--warm-up` | Serving after, s | p99 in the next 5 s, ms |
+| --- | --- | --- |
+| 0s | 4.5, and 13.4 when its small budget was full | 61, 44 |
+| 4s | 6.2, 6.8 | 33, 99 |
+| 9s (**kept**) | 11.2, 11.3 | 11, 11 |
+
+It does, and so a restart misses its goal of 8 s by default. The store is not the cause: the process listens after 3 s, and has caught up under a second later.
+With the shorter waits the replica was also benched soon after joining in three runs of four, since the compiler, the rest of the rehearsal and a cut
+share the core with its imports. One run with 9 s was benched too, by the full budget. Pacing the rehearsal after a replica has joined was not tried.
 
 ## Not done
 
