@@ -77,6 +77,10 @@ and 7.5 ms at p99, where a bare server took 1.6 and 5.2. Of those reads, 3.5% wa
 **Spacing by a constant was wrong.** The design's 50 µs for each front allows 20,000 polls a second. That is more than such a machine can answer, and a fraction of what a large one can. Each node
 now measures the cost, and asks for the spacing that keeps gateways within 40% of its core. The thread's own time misses what the kernel and an overlay network spend, which is why the share is low.
 
+**At 400 replicas, that share was still too high for two cores.** Eighteen gateways sent each node 7,000 polls a second. The node took 35% of a core, as it was paced to, but the overlay network took
+another 38%. The hosts were 66% busy, with 25% stolen, and a poll from an idle gateway took 5.3 ms at the median and 16 to 22 ms at p99. A bare server's p99 was 4 to 5 ms. So the pacing bounds the node's load and
+not its host's, and the run was begun again with nodes of four to six cores.
+
 **Pings cost more than idle polls.** Three idle poll links with a ping each second each way were 6 of a replica's 18 control frames a second. They now ping every 30 s, and a link that owes a reply for 3 s is dialled afresh.
 
 **Quorum rounds** ran 45 times a second under 40 replicas, since a renewal waited only 15 ms for company. One that changes nothing now waits 60 ms, which allows at most 17. At 400 replicas on loopback
@@ -85,7 +89,7 @@ that made no measurable difference to the leader: 0.227 and 0.225 of a core.
 ## Leases on two clocks were not built
 
 They would take the poll off most reads. By the figures above, that is worth at most 1.2 ms at the median and 2.3 ms at p99 with a few gateways, and about half the spacing more with many: 18 gateways
-on one-core nodes are spaced by about 3.5 ms. Against that, each tip would wait for a revocation to reach every replica and come back, a dead replica would hold the tip for a lease, two wrong clocks would again
+on small nodes are spaced by about 2.5 ms. On nodes whose hosts stall, as in that run, it is worth over 10 ms at p99, which makes them the first thing to try next. Against that, each tip would wait for a revocation to reach every replica and come back, a dead replica would hold the tip for a lease, two wrong clocks would again
 give old answers, and all of the polls' code would stay. They have not been model-checked together with the recovery rule. Fewer and larger gateways, or faster coordinator nodes, remove the part that grows with the fleet.
 
 ## What mutation testing found
