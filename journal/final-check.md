@@ -38,7 +38,7 @@ and held the record against each promise. The last code checked is `24d1ef5`. Th
 | Stream, caching | `fork` precedes each switch and names the common ancestor; `Last-Event-ID` resumes. A 304 names the present tip. | API |
 | JSON-RPC | A batch is answered from one tip. | [Ethereum](../docs/ethereum.md) |
 | Feed | Posting a known block again never moves the head. A wiped feed carries on. | [publishing](../docs/publishing.md) |
-| Restores | One old coordinator disk recovers by itself. If most are copies, the leader waits for the feed and every replica. If most nodes have restarted, it waits for most replicas and a witness. | [protocol](../docs/protocol.md#a-log-that-has-lost-commits) |
+| Restores | One old coordinator disk recovers by itself. If most are copies, the leader waits for the feed and every replica. If most nodes have restarted, it waits for most replicas and a witness. | [a quorum of replicas](quorum-of-replicas.md) |
 | Upgrades | The data of 0.1.0, 0.2.0 and 0.3.0 opens, and nodes can be upgraded and taken back one at a time. | [operations](../docs/operations.md) |
 
 ## Method
@@ -128,7 +128,7 @@ A count is of observations of an older tip.
 | The feed goes back to the same moment, and so does one of the three that carried on | | **3,818** |
 
 In the last two the ledger went on meanwhile, so blocks got second epochs and epochs second blocks. No body differed from the model. After the drains, the two replicas that knew better stayed out, as the
-[operations page](../docs/operations.md#a-coordinator-is-lost) says. In every case the chain and the sampled abandoned tips could still be exported from some replica.
+operations page then said. In every case the chain and the sampled abandoned tips could still be exported from some replica.
 
 ### Are they violations?
 

@@ -58,7 +58,7 @@ Three times the measuring side stalled, and each time we first blamed the gatewa
 
 ## At 400
 
-[The run](../docs/performance.md#400-replicas) met the wait targets: 3.4 ms in the worst 10 s. **Most of the fall from 32 ms is not the gateway's.** The hosts were
+[The run](figures-of-0.4.0.md#400-replicas) met the wait targets: 3.4 ms in the worst 10 s. **Most of the fall from 32 ms is not the gateway's.** The hosts were
 quieter that day, and a client that bypassed the gateways in the same run had 7.3 ms. The gateway's share is 7.3 to 3.4 ms, and 28 to 11 ms at p99.9. On
 small fleets, a direct wait of 30 ms became 6.5 [on one day](pacing-blocks.md#does-a-fleet-with-gateways-still-need-it), and 35 became 10 to 15 on another; that is not measured at 400. Tip lag fell from 1.5 to 1.0 s with no change to the
 relay, which is the hosts again.

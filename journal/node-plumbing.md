@@ -48,6 +48,6 @@ empty file, which is also the lock.
 The starting design copies a RocksDB checkpoint to a replica that is empty or far behind, and fetches blocks for one
 that is a little behind. That is two paths, and the first needs its own manifest, verification, resumption and
 clean-up. We built only the second: a replica replays a peer's settled log, fetching each block file by digest and
-merging it. The price is processor time, since the index is built again; `docs/performance.md` has the rate. For a
+merging it. The price is processor time, since the index is built again; [the figures of 0.4.0](figures-of-0.4.0.md#recovery) give the rate. For a
 year of history that is too slow, and an operator should start from a copy of a stopped replica's folder, which any
 replica accepts.

@@ -7,7 +7,7 @@ to 100,000.
 Every figure here is from a 32-core virtual machine that other builds kept at a load of 15 to 60. The same program varied
 by a factor of two between minutes. Differences under about 20% are noise. Unless it says otherwise, a figure is wrk with
 64 connections against the real store (36 blocks of 25 MB), with a gate that checks nothing and no imports.
-[docs/one-core.md](../docs/one-core.md) has the present figures of a real replica.
+[The figures of 0.4.0](figures-of-0.4.0.md#one-core) are those of a real replica.
 
 ## Where the time went
 

@@ -60,7 +60,7 @@ So a refusal is a signal that moves a balancer away, not a way to absorb load. A
 stretches of 50 ms with requests still waiting, so that a pause or one cold read refuses nobody, and spends at most a tenth
 of its time on it ([now a twentieth](overload.md)). (The first rule counted long rounds, and is the one that the figures were taken with. A test with
 pipelining clients showed that rounds can grow for 11 s before the third begins.) Everything else is answered late, and the connection limit bounds how late. The figures are in
-[docs/one-core.md](../docs/one-core.md).
+[the entry for 0.4.0](figures-of-0.4.0.md#overload).
 
 That missed the target, until [a lasting crowd was parked](overload.md). Against an open-loop client at 100,000/s the replica kept its lease and its imports, but only
 48% of its best rate reached the client in time, and most requests timed out there.

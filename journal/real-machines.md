@@ -1,6 +1,6 @@
 # What broke at each size
 
-[docs/performance.md](../docs/performance.md) has the figures. Machines were scarce at first, so the early runs had 12 and 93, and later
+[The figures of 0.4.0](figures-of-0.4.0.md) have an entry of their own. Machines were scarce at first, so the early runs had 12 and 93, and later
 ones 15, 100, 400 and 926 replicas.
 
 ## 12 machines: partitions and power loss

@@ -69,7 +69,7 @@ burst of connections was also slow for a reason that we had not guessed: see [ov
 Before that last fix, on a machine shared at a load of 30, p99 in the worst 10 s was 8.1 and 3.8 ms in two runs at 18,000
 requests/s, and 7.6 and 1,524 ms in two at 20,000. It was also 251 ms in a run at 12,000. At one fixed rate the query thread's share
 of the core wandered between 52 and 83%, presumably with the neighbours. A block in flight leaves it 75%, so a slow spell
-that meets a block starts a backlog. No run on this machine can settle the target; [performance.md](../docs/performance.md) has
+that meets a block starts a backlog. No run on this machine can settle the target; [the figures of 0.4.0](figures-of-0.4.0.md#one-machine) have
 a quiet one.
 
 With that fix, and with the relay's and the store's cheaper imports, `bench/one-core.sh` gave 3.5 and 4.5 ms in two runs at 20,000

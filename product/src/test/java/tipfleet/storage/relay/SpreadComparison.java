@@ -9,7 +9,7 @@ import tipfleet.storage.relay.SpreadSimulation.Result;
 import tipfleet.storage.relay.SpreadSimulation.Scenario;
 import tipfleet.storage.relay.SpreadSimulation.Scheme;
 
-/** Prints the table of schemes in docs/relay.md. The arguments are fleet sizes. */
+/** Prints the table of schemes in journal/spreading-blocks.md. The arguments are fleet sizes. */
 final class SpreadComparison {
     private static final int SEEDS = 5;
 

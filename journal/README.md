@@ -1,0 +1,102 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, the choice, and the guesses that
+were wrong. An entry describes the code of its day, and is not kept up to date; [docs/](../docs) describes today's. Versions before
+0.4.0 appear only here. P1 to P5 are [the promises](../docs/promises.md).
+
+**Replaced** marks an entry whose mechanism is gone, and names the entry that took its place.
+
+## Agreeing on the tip
+
+| Entry | Outcome |
+| --- | --- |
+| [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
+| [Polls](polls.md) | Every read proves its tip by polling the coordinator nodes, so no clock can cause an older answer. |
+| [Stragglers](stragglers.md) | The slowest 5% of replicas are benched after a short grace. Its fixed 200 ms is **replaced** by [a grace that follows the fleet](tip-lag-at-the-leader.md). |
+| [The leader's share of tip lag](tip-lag-at-the-leader.md) | Choosing a tip while the last replicas finish hides the archive's write. |
+| [Whole branches](whole-branches.md) | Staged blocks join the tree in one event, so the tip crosses a fork in one step. |
+| [Leased reads](leased-reads.md) | Of four ways to move the tip under read leases, a scheduled handover won. **Replaced** by [polls](polls.md). |
+| [Lease against confirm](lease-against-confirm.md) | Leases hid elections from clients, and became the default of two read modes. Both are **replaced** by [polls](polls.md). |
+
+## The coordinator and its recovery
+
+| Entry | Outcome |
+| --- | --- |
+| [The Raft library](raft-library.md) | MicroRaft takes our threads, clock and store; the log file, timers and recovery are our own. |
+| [Scale](coordinator-scale.md) | What broke, in order, as one leader was taken to thousands of replicas. Its work on the handover is **replaced** by [polls](polls.md). |
+| [Recovery](coordinator-recovery.md) | One rule replaced five mechanisms: no node votes from its own disk, and a lost quorum returns as a new Raft group. |
+| [Tips from replicas](tips-from-replicas.md) | A new leader waited for replicas, and adopted their chain. **Replaced** by [recovery](coordinator-recovery.md). |
+| [Restored logs](restored-logs.md) | A node told a restored folder by its inode times. **Replaced** by [recovery](coordinator-recovery.md). |
+| [Rolled-back volumes](rolled-back-volumes.md) | The feed vouched for the coordinator's log. **Replaced** by [recovery](coordinator-recovery.md). |
+| [A quorum of replicas](quorum-of-replicas.md) | The tip waited until half of the replicas knew of it. **Replaced** by [recovery](coordinator-recovery.md). |
+
+## Taking and spreading blocks
+
+| Entry | Outcome |
+| --- | --- |
+| [The feed](feed.md) | Any number of feeds take posts, keep no state but their files, and wait for neither a replica nor the archive. |
+| [Pushing blocks](pushing-blocks.md) | New blocks go down four striped trees at one pace, and a fork's repeated payments go as references. |
+| [Spreading blocks](spreading-blocks.md) | A pull mesh beat trees in a simulator. It now only repairs, and is otherwise **replaced** by [pushing](pushing-blocks.md). |
+| [Pacing blocks](pacing-blocks.md) | A hypervisor stops a small machine while a block arrives, and only pacing helps. Each replica's own pace is **replaced** by [the feed's](pushing-blocks.md). |
+
+## Storage
+
+| Entry | Outcome |
+| --- | --- |
+| [The archive](archive.md) | One small object store, behind a marker that turns "empty" into "away", and a random id for each fleet. |
+| [Sharing history](sharing-history.md) | Owners cut history into sorted runs and a catalog seals them, so a replica's disk is a bounded cache. |
+| [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |
+| [The second block file](block-file-2.md) | A full block went from 24.54 to 19.65 MB and gained transfers, at about the same cost. |
+| [The first block file](block-file-and-store.md) | The feed indexes a block once, and every read checks its bytes. Its layout is **replaced** by [the second](block-file-2.md), and its base by [runs](sharing-history.md). |
+| [The settled log](settled-log.md) | The coordinator numbers final blocks, and replicas keep the list. Rebuilding by replay is **replaced** by [starting from the archive](sharing-history.md). |
+| [Merging into the base](base-merges-and-compaction.md) | RocksDB was tuned and kept, although a prototype of plain runs beat it. **Replaced** by [such runs](sharing-history.md). |
+| [Level memory](level-memory.md) | Memory crept up through promoted indexes, caches and malloc arenas, each of which hid the next. Its RocksDB parts are **replaced** by [runs](sharing-history.md). |
+
+## Serving
+
+| Entry | Outcome |
+| --- | --- |
+| [The query port](query-port.md) | One queue for each connection keeps answers in order, and none uses a decision older than its request. Its lease check is **replaced** by [polls](polls.md). |
+| [Serving on one core](one-core-serving.md) | Direct JSON, a cache of pages and a tamed compiler took a request from 54 to 28 µs. |
+| [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
+| [Starting on one core](starting-on-one-core.md) | A replica warms up on a built-in ledger while it catches up, and an ahead-of-time cache shortens its start. |
+| [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
+| [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
+| [Hedging](hedging.md) | A gateway of our own hides a stalled machine by asking another. Its socket for each request is **replaced** by [links](links.md). |
+| [Links](links.md) | One framed connection carries all of a gateway's calls to a replica, and a poll beside each proves its tip. |
+| [JSON-RPC](json-rpc.md) | Limits are counts and not times, so each reply is a function of the request and the tip. Its searches are **replaced** by [log searches](log-searches.md). |
+| [Log searches](log-searches.md) | A filter that the feed computes took a sparse search from 24 to 4.8 ms, and a wrong bloom hides nothing. |
+| [Streams and subscriptions](following-the-chain.md) | They are series of stateless turns, so any replica can take the next, and a slow client holds no snapshot. |
+
+## Ethereum
+
+| Entry | Outcome |
+| --- | --- |
+| [Following a node](following-ethereum.md) | The follower keeps no state, and starts only from a state whose root it has checked. |
+| [Checking a node](checking-a-node.md) | It recomputes every hash and root, and replays each block's bookkeeping against the node's balances. |
+| [Several nodes](several-nodes.md) | Each node has a whole follower loop, so failover is the same as running two followers. |
+| [Catching up](catching-up.md) | 50 million accounts load in a 512 MB heap. Small blocks go at about 300 a second, short of the 1,000 that was wanted. |
+| [An upstream node](upstream-node.md) | A gateway names the tip to the node by its hash, so `eth_call` keeps P1 and P2. |
+
+## Running a fleet
+
+| Entry | Outcome |
+| --- | --- |
+| [Node plumbing](node-plumbing.md) | Messages are CBOR records, a node has three ports, and a folder's label is a file's name. Its rebuild by replay is **replaced** by [starting from the archive](sharing-history.md). |
+| [Roles and rotation](roles-and-rotation.md) | The role lives in the certificate, everything rotates in three steps, and all APIs run on Netty. |
+
+## Checking and measuring
+
+| Entry | Outcome |
+| --- | --- |
+| [The simulation](simulation.md) | Bugs are planted by editing the real source in memory, and the checkers must catch each. Its checks of read leases went with [them](polls.md). |
+| [Checking every answer](checking-every-answer.md) | Each load client regenerates the ledger, and keeps only numbers. |
+| [A model for hours](model-for-hours.md) | Those numbers moved to a mapped file, so the client's heap stays level. |
+| [Checking the promises](checking-the-promises.md) | The order in which blocks were published stands in for a linearizability search, and each host reduces its own record. |
+| [Judging P4](judging-p4.md) | One log line for each block that a replica holds tells a slow import from a held tip. |
+| [Races in tests](test-races.md) | What failed on a faster machine and on two cores, and which of it was the product's fault. |
+| [The baseline](baseline.md) | Against the first commit that ran, the work up to 0.4.0 cut the worst wait to a fifth, for 40 ms more tip lag. |
+| [Real machines](real-machines.md) | What broke at each size from 12 machines to 926, up to 0.4.0. |
+| [The figures of 0.4.0](figures-of-0.4.0.md) | Its fleets of up to 926 replicas, its one core beside nginx and PostgreSQL, its gateway and its coordinator. |
+| [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
+| [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
