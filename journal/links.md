@@ -103,6 +103,9 @@ second replica fetch the same history. A replica that has answered a later call 
 
 **That a search from a random place is a fair draw.** It gives the replica after a run of unusable ones all of their calls, and forty newcomers sort next to each other.
 
+**That one thread is best at 10,000 requests a second.** A second thread adds wake-ups, and on a large machine one passes 40,000. But with 18 gateways and 400 replicas on small virtual machines, one
+loop saturated on the slower hosts, where even `/health/live` took 29 ms. With routing by key, nearly every call there has a packet of its own. The default stays one thread for each core.
+
 ## The collectors, on one core
 
 Three replicas side by side in one fleet, each on one core, with 25 MB blocks and 450 requests a second each, for their first three minutes:
