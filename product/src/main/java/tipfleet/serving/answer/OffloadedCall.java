@@ -51,14 +51,21 @@ final class OffloadedCall extends ReadMeter {
     private final Recipient recipient;
     private final Owner owner;
 
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private volatile @Nullable Turn turn;
     private volatile boolean decided;
     private final AtomicLong readBytes = new AtomicLong();
     private boolean hung;
 
     OffloadedCall(
-            SnapshotSource source, EventLoop loop, Call call, Admitted admitted, Recipient recipient, Owner owner) {
+            SnapshotSource source,
+            EventLoop loop,
+            Call call,
+            Admitted admitted,
+            Recipient recipient,
+            long startNanos,
+            Owner owner) {
+        this.startNanos = startNanos;
         this.source = source;
         this.loop = loop;
         this.call = call;

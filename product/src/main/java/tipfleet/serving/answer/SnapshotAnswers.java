@@ -26,9 +26,6 @@ import tipfleet.storage.history.NotCoveredException;
 final class SnapshotAnswers {
     private static final long SWEEP_MILLIS = 100;
 
-    /** A query that asks owners is tried again on the loop when they answer. One that asks more often gets a thread. */
-    private static final int MOST_ARRIVALS = 1;
-
     /** About fifteen JSON-RPC calls. A trip to another thread and back costs as much as five. */
     private static final int SHORT_BODY_BYTES = 2 << 10;
 
@@ -54,7 +51,7 @@ final class SnapshotAnswers {
                 || (source.disk.isCold() && !(call.route() instanceof Route.TipHeader))) {
             offload(source.readers, call, admitted, recipient);
         } else {
-            tryOnLoop(call, admitted, recipient, MOST_ARRIVALS);
+            tryOnLoop(call, admitted, recipient, null);
         }
     }
 
@@ -63,17 +60,20 @@ final class SnapshotAnswers {
         cache.release();
     }
 
-    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, int arrivalsLeft) {
+    /**
+     * A query that asks owners is tried here once more when they answer. If it then needs a thread, its deadline counts from {@code askedNanos}, when it asked them.
+     */
+    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, @Nullable Long askedNanos) {
         CallOutcome outcome;
         try {
             meter.readBytes = 0;
             outcome = source.disk.watch(() -> meter.measure(() -> CallOutcome.of(call, admitted, source, bodies)));
         } catch (NotCoveredException e) {
             CompletableFuture<?> arrival = e.arrival();
-            if (arrival != null && arrivalsLeft > 0 && admitted.snapshot().tryRetain()) {
-                retryAfter(arrival, call, admitted, recipient, arrivalsLeft - 1);
+            if (arrival != null && askedNanos == null && admitted.snapshot().tryRetain()) {
+                retryAfter(arrival, call, admitted, recipient);
             } else {
-                offload(source.waiters, call, admitted, recipient);
+                offload(source.waiters, call, admitted, recipient, askedNanos == null ? System.nanoTime() : askedNanos);
             }
             return;
         } catch (CostlyCallException _) {
@@ -89,15 +89,15 @@ final class SnapshotAnswers {
     }
 
     /** Takes over a pin. */
-    private void retryAfter(
-            CompletableFuture<?> arrival, Call call, Admitted admitted, Recipient recipient, int arrivalsLeft) {
+    private void retryAfter(CompletableFuture<?> arrival, Call call, Admitted admitted, Recipient recipient) {
+        long askedNanos = System.nanoTime();
         var _ = arrival.whenComplete((_, failure) -> {
             boolean taken = Loops.offer(loop, () -> {
                 try (admitted) {
                     if (failure != null) {
                         recipient.refused(Refusals.NO_HISTORY);
                     } else if (recipient.isWaiting()) {
-                        tryOnLoop(call, admitted, recipient, arrivalsLeft);
+                        tryOnLoop(call, admitted, recipient, askedNanos);
                     }
                 }
             });
@@ -124,10 +124,14 @@ final class SnapshotAnswers {
     }
 
     private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient) {
+        offload(workers, call, admitted, recipient, System.nanoTime());
+    }
+
+    private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient, long startNanos) {
         if (!admitted.snapshot().tryRetain()) {
             throw new IllegalStateException("the gate admitted " + admitted.tip() + " without a pin");
         }
-        OffloadedCall job = new OffloadedCall(source, loop, call, admitted, recipient, (ended, answer) -> {
+        OffloadedCall job = new OffloadedCall(source, loop, call, admitted, recipient, startNanos, (ended, answer) -> {
             offloaded.remove(ended);
             if (answer != null) {
                 remember(call, admitted, answer);

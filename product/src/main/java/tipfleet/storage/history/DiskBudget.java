@@ -140,7 +140,7 @@ public final class DiskBudget {
     public long cacheLimitBytes() {
         long limit = Math.min(limitBytes, usedBytes() + freeBytes() - minFreeBytes);
         long usualWindow = Math.min(WINDOW_BLOCKS * blockBytes, limit / 5 * 3);
-        long coming = reservedForBlocks.get() + Math.max(onDisk(refusedBytes), SPARE_BLOCKS * blockBytes);
+        long coming = reservedForBlocks.get() + Math.max(onDisk(refusedBytes), spareBytes(limit));
         long window = Math.max(usualWindow, pinnedBytes.getAsLong() + coming);
         return Math.max(0, limit - OVERHEAD_BYTES - scratchBytes() - window);
     }
@@ -150,7 +150,7 @@ public final class DiskBudget {
      * happens when a folder from an older release, or from a larger budget, is opened.
      */
     private synchronized void take(long bytes, boolean isBlock) throws DiskFullException {
-        long spareBytes = isBlock ? Math.max(0, scratchBytes() - reservedForParts.get()) : 0;
+        long scratchLeft = isBlock ? Math.max(0, scratchBytes() - reservedForParts.get()) : 0;
         long needed = bytes + (isBlock ? minFreeBytes : 0);
         long free = freeBytes();
         if (free < needed) {
@@ -159,13 +159,18 @@ public final class DiskBudget {
                     null);
         }
         boolean overfull = OVERHEAD_BYTES + pinnedBytes.getAsLong() + scratchBytes() > limitBytes;
-        if (usedBytes() + bytes + spareBytes > limitBytes && (isBlock || !overfull)) {
+        if (usedBytes() + bytes + scratchLeft > limitBytes && (isBlock || !overfull)) {
             throw new DiskFullException(
                     "the --disk-budget of %s is used up, %s of it by blocks that are not sealed in the archive yet"
                             .formatted(Units.formatBytes(limitBytes), Units.formatBytes(pinnedBytes.getAsLong())),
                     null);
         }
         (isBlock ? reservedForBlocks : reservedForParts).addAndGet(bytes);
+    }
+
+    /** Small blocks come in larger bursts between two evictions, and room for them costs little. */
+    private long spareBytes(long limit) {
+        return Math.max(SPARE_BLOCKS * blockBytes, Math.min(4 * SPARE_BLOCKS * blockBytes, limit / 20));
     }
 
     private long freeBytes() {
