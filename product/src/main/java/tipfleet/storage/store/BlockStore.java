@@ -127,7 +127,13 @@ public final class BlockStore implements AutoCloseable {
 
     /** Where to download a block. Its room stays reserved until {@link #add} or {@link #unstage}. */
     public Path stagingPath(BlockInfo block) throws IOException {
-        return staging.reserve(block);
+        try {
+            return staging.reserve(block);
+        } catch (DiskFullException e) {
+            // The tip may be waiting for this block, so it does not wait for the next eviction.
+            evict();
+            return staging.reserve(block);
+        }
     }
 
     /** Deletes what there is of a download, and frees its room. */

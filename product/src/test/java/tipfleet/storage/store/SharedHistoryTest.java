@@ -21,7 +21,6 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.history.ArchivedCatalogs;
-import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
@@ -194,9 +193,9 @@ class SharedHistoryTest {
             BlockInfo large = new BlockInfo(
                     fleet.chain.getLast().header(), 1_130_000 - store.usage().unsealedBytes(), Stores.ORIGIN);
 
-            assertThatThrownBy(() -> store.stagingPath(large)).isInstanceOf(DiskFullException.class);
-            store.evict();
+            long runBytes = store.usage().runBytes();
             assertThat(store.stagingPath(large)).isNotNull();
+            assertThat(store.usage().runBytes()).isLessThan(runBytes);
         }
     }
 
