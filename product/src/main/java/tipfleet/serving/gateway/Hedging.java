@@ -8,6 +8,10 @@ package tipfleet.serving.gateway;
  */
 final class Hedging {
     static final long SHORTEST_DELAY_NANOS = 2_000_000;
+
+    /** A call's deadlines are looked at only once it is late. One that waits for a poll and then this long is still in time. */
+    static final long LONGEST_DELAY_NANOS = 500_000_000;
+
     static final int MEDIANS_UNTIL_LATE = 2;
 
     /** Hedges add at most one attempt to this many requests. */
@@ -32,7 +36,7 @@ final class Hedging {
     }
 
     long delayNanos() {
-        return Math.max(SHORTEST_DELAY_NANOS, (long) (MEDIANS_UNTIL_LATE * medianNanos));
+        return Math.clamp((long) (MEDIANS_UNTIL_LATE * medianNanos), SHORTEST_DELAY_NANOS, LONGEST_DELAY_NANOS);
     }
 
     /** If so, the hedge is paid for. */

@@ -33,6 +33,15 @@ class HedgingTest {
     }
 
     @Test
+    void howeverSlowTheFleetIsACallTurnsLateBeforeItsDeadline() {
+        for (int i = 0; i < 10_000; i++) {
+            hedging.answered(HedgedCall.DEADLINE_NANOS);
+        }
+
+        assertThat(HedgedCall.PATIENCE_NANOS + hedging.delayNanos()).isLessThan(HedgedCall.DEADLINE_NANOS);
+    }
+
+    @Test
     void whenEverythingIsLateHedgesAddOnlyTheirShare() {
         int requests = 100_000;
         int hedges = 0;
