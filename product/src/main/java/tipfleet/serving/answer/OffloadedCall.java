@@ -25,7 +25,6 @@ final class OffloadedCall extends ReadMeter {
     /** A call that waited this long for a thread is refused: it pins a snapshot, and viem gives up at 1.1 s. */
     private static final long MAX_QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long CHEAP_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final long COSTLY_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A cheap call that runs so far past its deadline is not waiting for the processor or the network. */
@@ -51,7 +50,7 @@ final class OffloadedCall extends ReadMeter {
     private final Recipient recipient;
     private final Owner owner;
 
-    private final long startNanos;
+    private final long cheapDeadlineNanos;
     private volatile @Nullable Turn turn;
     private volatile boolean decided;
     private final AtomicLong readBytes = new AtomicLong();
@@ -63,9 +62,9 @@ final class OffloadedCall extends ReadMeter {
             Call call,
             Admitted admitted,
             Recipient recipient,
-            long startNanos,
+            long cheapDeadlineNanos,
             Owner owner) {
-        this.startNanos = startNanos;
+        this.cheapDeadlineNanos = cheapDeadlineNanos;
         this.source = source;
         this.loop = loop;
         this.call = call;
@@ -76,7 +75,7 @@ final class OffloadedCall extends ReadMeter {
 
     void runOn(Workers workers) {
         long nowNanos = System.nanoTime();
-        long deadlineNanos = isCostly(workers) ? nowNanos + COSTLY_DEADLINE_NANOS : startNanos + CHEAP_DEADLINE_NANOS;
+        long deadlineNanos = isCostly(workers) ? nowNanos + COSTLY_DEADLINE_NANOS : cheapDeadlineNanos;
         if (isCostly(workers)) {
             Loops.offer(loop, recipient::turnedCostly);
         }

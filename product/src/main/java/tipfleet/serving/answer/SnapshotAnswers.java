@@ -1,6 +1,7 @@
 package tipfleet.serving.answer;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,8 +27,14 @@ import tipfleet.storage.history.NotCoveredException;
 final class SnapshotAnswers {
     private static final long SWEEP_MILLIS = 100;
 
+    /** A query that asks owners is tried again on the loop when they answer. One that asks more often gets a thread. */
+    private static final int MOST_ARRIVALS = 1;
+
     /** About fifteen JSON-RPC calls. A trip to another thread and back costs as much as five. */
     private static final int SHORT_BODY_BYTES = 2 << 10;
+
+    /** From a call's arrival, so that the poll, the owners and the workers share it, and a refusal is prompt (P3). */
+    private static final long CHEAP_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private final SnapshotSource source;
     private final EventLoop loop;
@@ -43,15 +50,16 @@ final class SnapshotAnswers {
     }
 
     /** The gate must have decided after the call had arrived. The caller keeps its pin. */
-    void answer(Call call, Admitted admitted, Recipient recipient) {
+    void answer(Call call, Admitted admitted, Recipient recipient, long arrivedNanos) {
+        long deadlineNanos = arrivedNanos + CHEAP_DEADLINE_NANOS;
         Answer answer = isWorthCaching(call.route()) ? cache.get(admitted.tip(), (Route.Query) call.route()) : null;
         if (answer != null) {
             deliver(recipient, TipName.of(admitted.tip()), answer);
         } else if (call.body().length() > SHORT_BODY_BYTES
                 || (source.disk.isCold() && !(call.route() instanceof Route.TipHeader))) {
-            offload(source.readers, call, admitted, recipient);
+            offload(source.readers, call, admitted, recipient, deadlineNanos);
         } else {
-            tryOnLoop(call, admitted, recipient, null);
+            tryOnLoop(call, admitted, recipient, deadlineNanos, MOST_ARRIVALS);
         }
     }
 
@@ -60,24 +68,21 @@ final class SnapshotAnswers {
         cache.release();
     }
 
-    /**
-     * A query that asks owners is tried here once more when they answer. If it then needs a thread, its deadline counts from {@code askedNanos}, when it asked them.
-     */
-    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, @Nullable Long askedNanos) {
+    private void tryOnLoop(Call call, Admitted admitted, Recipient recipient, long deadlineNanos, int arrivalsLeft) {
         CallOutcome outcome;
         try {
             meter.readBytes = 0;
             outcome = source.disk.watch(() -> meter.measure(() -> CallOutcome.of(call, admitted, source, bodies)));
         } catch (NotCoveredException e) {
             CompletableFuture<?> arrival = e.arrival();
-            if (arrival != null && askedNanos == null && admitted.snapshot().tryRetain()) {
-                retryAfter(arrival, call, admitted, recipient);
+            if (arrival != null && arrivalsLeft > 0 && admitted.snapshot().tryRetain()) {
+                retryAfter(arrival, call, admitted, recipient, deadlineNanos, arrivalsLeft - 1);
             } else {
-                offload(source.waiters, call, admitted, recipient, askedNanos == null ? System.nanoTime() : askedNanos);
+                offload(source.waiters, call, admitted, recipient, deadlineNanos);
             }
             return;
         } catch (CostlyCallException _) {
-            offload(source.costly, call, admitted, recipient);
+            offload(source.costly, call, admitted, recipient, deadlineNanos);
             return;
         } catch (RuntimeException e) {
             recipient.refused(source.failed(e));
@@ -89,15 +94,25 @@ final class SnapshotAnswers {
     }
 
     /** Takes over a pin. */
-    private void retryAfter(CompletableFuture<?> arrival, Call call, Admitted admitted, Recipient recipient) {
-        long askedNanos = System.nanoTime();
+    private void retryAfter(
+            CompletableFuture<?> arrival,
+            Call call,
+            Admitted admitted,
+            Recipient recipient,
+            long deadlineNanos,
+            int arrivalsLeft) {
+        Future<?> timeout = loop.schedule(
+                () -> recipient.refused(Refusals.NO_HISTORY), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         var _ = arrival.whenComplete((_, failure) -> {
             boolean taken = Loops.offer(loop, () -> {
                 try (admitted) {
+                    if (!timeout.cancel(false)) {
+                        return;
+                    }
                     if (failure != null) {
                         recipient.refused(Refusals.NO_HISTORY);
                     } else if (recipient.isWaiting()) {
-                        tryOnLoop(call, admitted, recipient, askedNanos);
+                        tryOnLoop(call, admitted, recipient, deadlineNanos, arrivalsLeft);
                     }
                 }
             });
@@ -123,20 +138,17 @@ final class SnapshotAnswers {
         return route instanceof Route.History;
     }
 
-    private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient) {
-        offload(workers, call, admitted, recipient, System.nanoTime());
-    }
-
-    private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient, long startNanos) {
+    private void offload(Workers workers, Call call, Admitted admitted, Recipient recipient, long deadlineNanos) {
         if (!admitted.snapshot().tryRetain()) {
             throw new IllegalStateException("the gate admitted " + admitted.tip() + " without a pin");
         }
-        OffloadedCall job = new OffloadedCall(source, loop, call, admitted, recipient, startNanos, (ended, answer) -> {
-            offloaded.remove(ended);
-            if (answer != null) {
-                remember(call, admitted, answer);
-            }
-        });
+        OffloadedCall job =
+                new OffloadedCall(source, loop, call, admitted, recipient, deadlineNanos, (ended, answer) -> {
+                    offloaded.remove(ended);
+                    if (answer != null) {
+                        remember(call, admitted, answer);
+                    }
+                });
         offloaded.add(job);
         job.runOn(workers);
         scheduleSweep();

@@ -54,7 +54,7 @@ public final class SnapshotBackend implements Backend {
     public void answerAt(long epoch, Hash block, Call call, Recipient recipient) {
         try (Admitted admitted = gate.tryAdmit(epoch, block)) {
             if (admitted != null) {
-                answers.answer(call, admitted, recipient);
+                answers.answer(call, admitted, recipient, System.nanoTime());
             } else {
                 gate.admit(epoch, block, decisionFor(List.of(new Waiting(call, recipient))));
             }
@@ -90,7 +90,7 @@ public final class SnapshotBackend implements Backend {
                 if (decision instanceof Refused refused) {
                     waiting.recipient().refused(refused);
                 } else if (waiting.recipient().isWaiting()) {
-                    answers.answer(waiting.call(), (Admitted) decision, waiting.recipient());
+                    answers.answer(waiting.call(), (Admitted) decision, waiting.recipient(), askedNanos);
                 }
             }
             rounds.end();

@@ -16,7 +16,7 @@ public final class NotCoveredException extends RuntimeException {
         this(null);
     }
 
-    NotCoveredException(@Nullable CompletableFuture<?> arrival) {
+    public NotCoveredException(@Nullable CompletableFuture<?> arrival) {
         super("the read would have to wait for an owner, the archive or a cold disk", null, false, false);
         this.arrival = arrival;
     }

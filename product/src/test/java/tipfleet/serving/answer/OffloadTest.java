@@ -8,6 +8,7 @@ import static tipfleet.serving.http.TestServer.eventually;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -18,6 +19,7 @@ import tipfleet.runtime.os.ReadMeter;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.history.SlowReads;
 
 /** Queries that cannot be answered on the event loop, and the cheap ones beside them. */
@@ -65,6 +67,19 @@ class OffloadTest {
         };
 
         assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
+    }
+
+    @Test
+    void queryWhoseOwnersNeverAnswerIsRefusedOnceAndLateBytesChangeNothing() throws IOException {
+        CompletableFuture<Void> arrival = new CompletableFuture<>();
+        replica.snapshot.failure = new NotCoveredException(arrival);
+        Wire wire = replica.connect();
+
+        assertThat(wire.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
+        replica.snapshot.failure = null;
+        arrival.complete(null);
+
+        assertThat(wire.get("/v1/blocks/7").at("/data/height")).isEqualTo("7");
     }
 
     @Test
