@@ -28,7 +28,7 @@ public final class ReplicaListOptions {
             names = "--share",
             paramLabel = "K/N",
             defaultValue = "0/1",
-            description = "Query only every Nth of them, from number K.")
+            description = "Query only part K, counted from 0, of N equal parts.")
     private String share;
 
     @Nullable

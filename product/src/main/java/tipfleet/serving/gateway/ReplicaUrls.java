@@ -62,11 +62,13 @@ public final class ReplicaUrls {
             return new Share(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
         }
 
+        /** A stretch of the list. With every Nth replica, one that left would change all of a gateway's links. */
         public <T> List<T> of(List<T> replicas) {
-            return IntStream.range(0, replicas.size())
-                    .filter(i -> i % count == index)
-                    .mapToObj(replicas::get)
-                    .toList();
+            return List.copyOf(replicas.subList(boundary(index, replicas), boundary(index + 1, replicas)));
+        }
+
+        private int boundary(int part, List<?> replicas) {
+            return (int) Math.ceilDiv((long) part * replicas.size(), count);
         }
     }
 }

@@ -79,4 +79,15 @@ class ReplicaUrlsTest {
         assertThat(IntStream.range(0, 3).boxed().flatMap(k -> ReplicaUrls.Share.parse(k + "/3").of(fleet).stream()))
                 .containsExactlyInAnyOrderElementsOf(fleet);
     }
+
+    @Test
+    void aReplicaThatLeavesChangesEachShareByOneAtMost() {
+        List<Integer> before = IntStream.range(0, 400).boxed().toList();
+        List<Integer> after = before.stream().filter(replica -> replica != 7).toList();
+
+        for (int k = 0; k < 4; k++) {
+            var share = new ReplicaUrls.Share(k, 4);
+            assertThat(share.of(after)).filteredOn(replica -> !share.of(before).contains(replica)).hasSizeLessThan(2);
+        }
+    }
 }
