@@ -6,7 +6,6 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.runtime.os.TextFiles;

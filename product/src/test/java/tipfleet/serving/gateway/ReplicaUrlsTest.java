@@ -87,7 +87,9 @@ class ReplicaUrlsTest {
 
         for (int k = 0; k < 4; k++) {
             var share = new ReplicaUrls.Share(k, 4);
-            assertThat(share.of(after)).filteredOn(replica -> !share.of(before).contains(replica)).hasSizeLessThan(2);
+            assertThat(share.of(after))
+                    .filteredOn(replica -> !share.of(before).contains(replica))
+                    .hasSizeLessThan(2);
         }
     }
 }
