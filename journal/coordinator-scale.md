@@ -65,7 +65,7 @@ acknowledgements, missed that, and sent everyone an extension, which delayed the
 | --- | --- | --- | --- |
 | Before (cores shared a little differently) | about 13 | 943 ms, 435 ms | pauses of 2.4 s; 1,134 serving |
 | Before | 14 to 19 | 2,082 ms, 1,725 ms | pauses of 4.8 s |
-| The lead allows for three broadcasts; acknowledgements get no answer | 9.0 | 899 ms, 96 ms | 957 ms; 5,284 serving |
+| The handover's lead time allows for three broadcasts; acknowledgements get no answer | 9.0 | 899 ms, 96 ms | 957 ms; 5,284 serving |
 | And a new leader plans sources only once it has heard the fleet | 9.1 | 840 ms, 114 ms | 399 ms; 6,377 serving |
 | And it does not take overload for a partition | 9.2 | 852 ms, 30 ms | 39 ms; all serving |
 

@@ -102,6 +102,8 @@ with C1 only cut the first block from 5 or 6 s of CPU to 3.3 s, and doubled the 
 On one pinned core, a post takes 0.9 s at the median once warm. **The first two after a start miss the target**, at 4.0 and
 2.7 s, because the compiler shares the core.
 
+In release 0.4.0 a request of about 250 MB, all accounts or all transactions, took 13 to 16 s on one core, and 1.9 GB resident at most.
+
 We came back to that. Even with less inlining, the two compilers have 46% of the core in the first block, and the
 interpreter 15%.
 

@@ -48,7 +48,7 @@ less than a round trip, and the round trips here are those of separate machines:
 
 ## Times: 1.2 s leases, and silence logged early
 
-The starting design had 1.5 s leases, renewed every 0.5 s, and logged a removal when the lease had ended. A leader that
+Our first design had 1.5 s leases, renewed every 0.5 s, and logged a removal when the lease had ended. A leader that
 dies just before that makes its successor wait a whole lease again.
 
 | Option | Longest hold, with a 0.5 s election | Lease left at a failover |

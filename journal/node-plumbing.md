@@ -45,7 +45,7 @@ empty file, which is also the lock.
 
 ## One path for recovery
 
-The starting design copies a RocksDB checkpoint to a replica that is empty or far behind, and fetches blocks for one
+Our first design copies a RocksDB checkpoint to a replica that is empty or far behind, and fetches blocks for one
 that is a little behind. That is two paths, and the first needs its own manifest, verification, resumption and
 clean-up. We built only the second: a replica replays a peer's settled log, fetching each block file by digest and
 merging it. The price is processor time, since the index is built again; [the figures of 0.4.0](figures-of-0.4.0.md#recovery) give the rate. For a

@@ -19,7 +19,7 @@ Throw-away trials before the project began, with three processes and an fsynced 
 | Votes from an old disk, and loses commits | yes | yes | yes |
 | Brings log, transport and TLS | yes | no | yes |
 
-Ratis was out on its stale reads. The starting design preferred SOFAJRaft because it is complete. We took MicroRaft
+Ratis was out on its stale reads. Our first design preferred SOFAJRaft because it is complete. We took MicroRaft
 because it is not: with our own transport there is one TLS stack and no Hessian, second Netty or second RocksDB; we decide
 when a member starts to vote; and executor, clock, store and randomness are all injected, so the real library runs in a
 seeded simulation. The price is the package `coordinator.raft`, in which 260 lines only convert messages to plain records.

@@ -79,9 +79,30 @@ For a while the tests' "tight" budget left no cache at all, so they covered the 
 ## Look-ups
 
 Mapped runs replaced RocksDB. Old and absent transactions became four to six times cheaper, and balances and recent transactions no cheaper, in the
-runs that the manual quotes. The machine's speed differed twofold between runs: on a quiet one the same reads took 2.3 µs for a balance, 4.6 for an old transaction, 0.7 for an
+runs below. The machine's speed differed twofold between runs: on a quiet one the same reads took 2.3 µs for a balance, 4.6 for an old transaction, 0.7 for an
 absent one and 15 for a history page. Release 0.4.0 was not timed beside that run, so we do not claim that look-ups were halved overall. A page at a random depth
 of the busiest account became 4.5 times dearer, which is the price of bounding its pointers.
+
+## Beside release 0.4.0
+
+One run each of the [store's benchmark](../docs/storage.md#measured). Release 0.4.0 ran a few minutes earlier, when the machine was quieter.
+
+| CPU for one block, ms | Adding | Cutting | Merging | In all |
+| --- | --- | --- | --- | --- |
+| One of 40 replicas, over 570 blocks | 5 | 38 | 12 | 55 |
+| One of 2 replicas, over 310 blocks | 6 | 67 | 23 | 95 |
+| Release 0.4.0, over 310 blocks | 5 | 59 | 71 | 134 |
+
+| CPU for one read, µs, over 310 blocks | One of 2 replicas | Release 0.4.0 |
+| --- | --- | --- |
+| Balance, Zipf | 3.9 | 3.7 |
+| Balance, uniform | 5.5 | 7.4 |
+| Transaction in the newest 18 blocks | 3.0 | 2.9 |
+| Transaction in any block | 7.6 | 28 |
+| Absent transaction | 1.8 | 11 |
+| Page of a block | 23 | 13 |
+| First page of a history, Zipf, with 14 items on average | 28 | 34 |
+| Page at a random depth in the largest history | 289 | 64 |
 
 ## Does the warm-up still earn its place?
 

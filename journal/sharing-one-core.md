@@ -45,7 +45,7 @@ The median rose by 18%, but the ranges overlap, so the gain is likely and not sh
 | Serving, before any fault | 96.1% | 98.3% |
 | Benchings | 54 | 32 |
 
-So at the customer's light load the change buys nothing and costs lag and benchings. It stays because the wait ranks first
+So at the main job's light load the change buys nothing and costs lag and benchings. It stays because the wait ranks first
 and is far better at 10,000/s, but it is a close call. The better design would raise the importer's priority when the core
 has room or the replica falls behind. A thread cannot raise its own priority without privileges, so that needs two threads.
 

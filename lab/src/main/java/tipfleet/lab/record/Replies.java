@@ -10,12 +10,12 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Holds a response to a well-formed query against the forms that the contract allows. */
+/** Holds a response to a well-formed query against the forms that the API allows. */
 public final class Replies {
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Set<String> RPC_MEMBERS = Set.of("jsonrpc", "id", "result", "error");
     private static final int RPC_REFUSAL = -32005;
-    private static final String NOT_JSON = "the body is not the contract's JSON";
+    private static final String NOT_JSON = "the body is not the API's JSON";
 
     private Replies() {}
 

@@ -5,10 +5,10 @@ public sealed interface Reply {
     /** A response that names its block, in the headers and the body alike. */
     record Answer(int status, BlockName block, long epoch, long bodyFingerprint) implements Reply {}
 
-    /** A retryable refusal in the contract's form. */
+    /** A retryable refusal in the API's form. */
     record Refusal(String code) implements Reply {}
 
-    /** A response that the contract does not allow to a well-formed query. */
+    /** A response that the API does not allow to a well-formed query. */
     record Malformed(int status, String problem) implements Reply {}
 
     /** No whole response arrived. */

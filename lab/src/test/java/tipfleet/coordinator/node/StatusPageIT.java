@@ -5,6 +5,7 @@ import static tipfleet.coordinator.node.HollowFleet.until;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,7 +60,10 @@ class StatusPageIT {
         assertThat(page.split(" data-id=", -1)).hasSize(REPLICAS + 1);
         assertThat(page).contains("replica-" + REPLICAS / 5 + ": gone", "drained");
         assertThat(page)
-                .contains("<td>1.25 of 8.00 GB</td>", "0 blocks behind", 7 * (REPLICAS - 1) + " reads by replicas");
+                .contains(
+                        "<td>1.25 of 8.00 GB</td>",
+                        "0 blocks behind",
+                        String.format(Locale.US, "%,d reads by replicas", 7 * (REPLICAS - 1)));
         assertThat(page).contains(REPLICAS - 3 + " of the tip", "<td>" + Release.VERSION + "</td>");
         assertThat(page).contains("&lt;1 GB left in &lt;data&gt;/blocks").doesNotContain("<data>");
         assertThat(page).doesNotContain(fleet.local.credentials().secret());
@@ -84,7 +88,7 @@ class StatusPageIT {
         String picture = fragment.endsWith("wrong") ? null : System.getProperty("status.screenshot");
         ProcessBuilder chromium = Chromium.command(
                         scratch.resolve("profile"),
-                        "--window-size=1280,960",
+                        "--window-size=1280,1060",
                         "--virtual-time-budget=1500",
                         "--screenshot=" + (picture != null ? picture : scratch.resolve("page.png")),
                         "--dump-dom",

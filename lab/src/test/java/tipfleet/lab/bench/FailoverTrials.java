@@ -38,7 +38,7 @@ import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 
-/** Compares the ways of reading the tip on real processes. It only measures, so it is no test. */
+/** Times clients' waits on real processes while the leader fails. It only measures, so it is no test. */
 @Command(name = "failover-trials", mixinStandardHelpOptions = true, showDefaultValues = true)
 final class FailoverTrials implements Callable<Integer> {
     private static final int REPLICAS = 5;

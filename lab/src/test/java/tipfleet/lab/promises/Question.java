@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A query, and what the contract says its {@code data} is at any tip: worked out from the published JSON by plain
+ * A query, and what the API says its {@code data} is at any tip: worked out from the published JSON by plain
  * scans. Empty means 404.
  */
 record Question(String path, Function<Block, Optional<JsonNode>> expected) {
@@ -84,7 +84,7 @@ record Question(String path, Function<Block, Optional<JsonNode>> expected) {
                         .formatted(path, response, data.map(Object::toString).orElse("404"));
     }
 
-    /** Whether the actual value has all that is expected. The contract lets it have further members. */
+    /** Whether the actual value has all that is expected. The API lets it have further members. */
     static boolean covers(JsonNode actual, JsonNode expected) {
         if (expected.isObject()) {
             return expected.propertyStream()

@@ -254,7 +254,7 @@ final class UpFleet implements AutoCloseable {
         processes.put(id, builder.start().toHandle());
     }
 
-    /** Starts a new replica as the contract says: with another's command, and its own name, folder and port. */
+    /** Starts a new replica as an operator would: with another's command, and its own name, folder and port. */
     void addReplica(String id) throws IOException {
         int port = FreePorts.findRange(Ports.PER_NODE);
         ObjectNode node = (ObjectNode) node(ids("replica").getFirst()).deepCopy();
