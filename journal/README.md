@@ -63,6 +63,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
 | [Hedging](hedging.md) | A gateway of our own hides a stalled machine by asking another. Its socket for each request is **replaced** by [links](links.md). |
+| [Gateway shares](gateway-shares.md) | A gateway host that talks to 400 replicas stalls, so large fleets give each gateway a part, and route by key inside it. |
 | [Links](links.md) | One framed connection carries all of a gateway's calls to a replica, and a poll beside each proves its tip. |
 | [JSON-RPC](json-rpc.md) | Limits are counts and not times, so each reply is a function of the request and the tip. Its searches are **replaced** by [log searches](log-searches.md). |
 | [Log searches](log-searches.md) | A filter that the feed computes took a sparse search from 24 to 4.8 ms, and a wrong bloom hides nothing. |
