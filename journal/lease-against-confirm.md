@@ -8,7 +8,7 @@ should be the default?
 
 ## Method
 
-`scripts/failover-trials.sh`: 5 replicas, 3 coordinators, 200 KB blocks every 2 s with forks, and the standard mix with
+`bench/failover-trials`: 5 replicas, 3 coordinators, 200 KB blocks every 2 s with forks, and the standard mix with
 every answer checked. It runs 30 s with no fault at each of two rates, and then 20 trials at 2,000 requests/s. A trial
 waits until the fleet is whole, then a random 1 to 3 s, and kills or pauses the leader for 4 s, in turn.
 
