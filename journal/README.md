@@ -101,3 +101,4 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The figures of 0.4.0](figures-of-0.4.0.md) | Its fleets of up to 926 replicas, its one core beside nginx and PostgreSQL, its gateway and its coordinator. |
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
+| [The check of 0.5.0](check-of-0.5.0.md) | A separate model found no wrong answer in 3.3 million. Refusals came late after a power loss of every node on an overloaded machine, which is still open. |
