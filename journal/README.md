@@ -61,6 +61,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
 | [Starting on one core](starting-on-one-core.md) | A replica warms up on a built-in ledger while it catches up, and an ahead-of-time cache shortens its start. |
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
+| [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. Nothing was changed. |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
 | [Hedging](hedging.md) | A gateway of our own hides a stalled machine by asking another. Its socket for each request is **replaced** by [links](links.md). |
 | [Gateway shares](gateway-shares.md) | A gateway host that talks to 400 replicas stalls, so large fleets give each gateway a part, and route by key inside it. |

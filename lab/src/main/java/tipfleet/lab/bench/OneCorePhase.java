@@ -15,7 +15,7 @@ import tipfleet.runtime.os.Folders;
 
 /** Restarts one replica on a single core, and finds the rate that it can serve there while it goes on importing. */
 final class OneCorePhase {
-    /** The pinned replica and one more, as the tip moves only to blocks with two copies. */
+    /** The pinned replica and one more, with which the tip moves on if the pinned one is late and gets benched. */
     static final int REPLICAS = 2;
 
     /** On one core the compiler competes with the queries, so the warm-up is long and gentle. */
