@@ -82,6 +82,18 @@ class ArchitectureTest {
         slices().matching("tipfleet.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
+    @Test
+    void noTwoClassesHaveOneName() {
+        List<String> names = new ClassFileImporter()
+                .importPackages("tipfleet").stream()
+                        .filter(JavaClass::isTopLevelClass)
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info"))
+                        .toList();
+
+        assertThat(names).doesNotHaveDuplicates();
+    }
+
     private static String part(JavaClass type) {
         return type.getPackageName().split("\\.", -1)[1];
     }

@@ -36,7 +36,7 @@ public final class Mutant extends ClassLoader {
     public record Edit(String className, String code, String replacement) {
         Path source() {
             Path file = Path.of("java/tipfleet", className.replace('.', '/') + ".java");
-            return Path.of(className.startsWith("lab.simulation.") ? "lab/src/test" : "product/src/main")
+            return Path.of(className.startsWith("lab.simulation.") ? "lab/src/simulation" : "product/src/main")
                     .resolve(file);
         }
 

@@ -15,8 +15,8 @@ public final class Target {
     private final String url;
     private final byte[] versionAndHost;
     private final Owner owner;
-    private final Set<Connection> open = new LinkedHashSet<>();
-    private final Deque<Connection> idle = new ArrayDeque<>();
+    private final Set<PooledConnection> open = new LinkedHashSet<>();
+    private final Deque<PooledConnection> idle = new ArrayDeque<>();
     private boolean retired;
     private long pastOverdueMicros;
 
@@ -74,9 +74,9 @@ public final class Target {
     }
 
     void send(Exchange exchange) {
-        Connection connection = idle.pollFirst();
+        PooledConnection connection = idle.pollFirst();
         if (connection == null) {
-            connection = new Connection(this, owner);
+            connection = new PooledConnection(this, owner);
             open.add(connection);
         }
         connection.send(exchange);
@@ -94,7 +94,7 @@ public final class Target {
 
     /** A machine that has lost power closes nothing, and each dead connection would fail one more exchange. */
     void closeIdle() {
-        for (Connection connection = idle.poll(); connection != null; connection = idle.poll()) {
+        for (PooledConnection connection = idle.poll(); connection != null; connection = idle.poll()) {
             open.remove(connection);
             connection.close();
         }
@@ -104,11 +104,11 @@ public final class Target {
         return retired;
     }
 
-    void release(Connection connection) {
+    void release(PooledConnection connection) {
         idle.addFirst(connection);
     }
 
-    void forget(Connection connection) {
+    void forget(PooledConnection connection) {
         open.remove(connection);
         idle.remove(connection);
     }

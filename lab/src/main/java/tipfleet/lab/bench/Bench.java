@@ -16,7 +16,7 @@ import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.Progress;
 import tipfleet.lab.load.PublishLog;
 import tipfleet.lab.report.Line;
-import tipfleet.lab.report.Report;
+import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.ReportText;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.Publisher;
@@ -77,7 +77,7 @@ public final class Bench {
         try (var ledger = FollowedLedger.of(urls, wholeTime())) {
             FollowedLedger.awaitServing(urls);
             var progress = new Progress(out, settings.workload()).andThen(results);
-            Report report = meter.measure(ledger, urls, settings.workload(), progress);
+            LoadReport report = meter.measure(ledger, urls, settings.workload(), progress);
             out.print(ReportText.of(report));
             boolean nodesLasted = reportDeadNodes(fleet);
             OptionalLong oneCore = settings.search().steps() > 0 && nodesLasted
@@ -102,7 +102,7 @@ public final class Bench {
         return dead.isEmpty();
     }
 
-    private void printNumbers(Report.Summary fleet, OptionalLong oneCore) {
+    private void printNumbers(LoadReport.Summary fleet, OptionalLong oneCore) {
         out.printf(
                 Locale.ROOT,
                 """

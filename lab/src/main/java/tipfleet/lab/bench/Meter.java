@@ -5,13 +5,13 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import tipfleet.lab.load.ClientDeadlines;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.LoadRun;
 import tipfleet.lab.load.LoadSettings;
-import tipfleet.lab.load.Patience;
 import tipfleet.lab.load.Workload;
 import tipfleet.lab.report.Line;
-import tipfleet.lab.report.Report;
+import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.Results;
 
 /** Runs one load after another on one ledger, and reports on each together with the blocks published meanwhile. */
@@ -24,16 +24,16 @@ final class Meter {
         published.add(block);
     }
 
-    Report measure(FollowedLedger ledger, List<URI> replicas, Workload workload, Consumer<Line> progress)
+    LoadReport measure(FollowedLedger ledger, List<URI> replicas, Workload workload, Consumer<Line> progress)
             throws IOException, InterruptedException {
         var results = new Results();
         var settings = new LoadSettings(
-                replicas, workload, ++runs, LoadSettings.threadsFor(workload), Patience.STANDARD, null, null);
+                replicas, workload, ++runs, LoadSettings.threadsFor(workload), ClientDeadlines.STANDARD, null, null);
         try (var run = LoadRun.start(settings, ledger, progress.andThen(results.newSource()::add))) {
             run.await();
         }
         published.forEach(results.newSource()::add);
-        Report report = results.report(List.of());
+        LoadReport report = results.report(List.of());
         everyAnswerRight &= report.everyAnswerRight();
         return report;
     }

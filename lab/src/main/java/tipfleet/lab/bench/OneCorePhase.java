@@ -8,7 +8,7 @@ import java.util.Locale;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.report.Count;
-import tipfleet.lab.report.Report;
+import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.ReportText;
 import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.os.Folders;
@@ -64,7 +64,7 @@ final class OneCorePhase {
         var rates = new RateSearch();
         for (int step = 0; step < search.steps(); step++) {
             long rate = rates.nextRate();
-            Report.Summary figures = measure(pinned, (double) rate, SETTLING);
+            LoadReport.Summary figures = measure(pinned, (double) rate, SETTLING);
             boolean passed = meetsGoal(figures);
             out.printf(
                     Locale.ROOT,
@@ -79,21 +79,21 @@ final class OneCorePhase {
         return rates.best();
     }
 
-    private Report.Summary measure(LocalNode replica, double rate, Duration warmUp)
+    private LoadReport.Summary measure(LocalNode replica, double rate, Duration warmUp)
             throws IOException, InterruptedException {
         var workload = settings.workload().paced(rate, settings.search().stepTime(), warmUp);
-        Report report = meter.measure(ledger, List.of(replica.url()), workload, line -> {});
+        LoadReport report = meter.measure(ledger, List.of(replica.url()), workload, line -> {});
         report.problems().forEach(out::println);
         return report.whole();
     }
 
-    private boolean meetsGoal(Report.Summary figures) {
+    private boolean meetsGoal(LoadReport.Summary figures) {
         return figures.worstP99().millis() <= settings.search().waitGoal().toNanos() / 1e6
                 && figures.count(Count.FAILED) == 0
                 && longestLagMillis(figures) <= MAX_LAG_MILLIS;
     }
 
-    private static double longestLagMillis(Report.Summary figures) {
+    private static double longestLagMillis(LoadReport.Summary figures) {
         return Math.max(figures.tipLag().maxMillis(), figures.forkLag().maxMillis());
     }
 }

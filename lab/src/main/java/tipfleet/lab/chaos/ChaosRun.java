@@ -8,13 +8,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import tipfleet.lab.check.Report;
+import tipfleet.lab.check.CheckReport;
 import tipfleet.lab.check.Summaries;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.lab.load.ClientDeadlines;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.LoadRun;
 import tipfleet.lab.load.LoadSettings;
-import tipfleet.lab.load.Patience;
 import tipfleet.lab.load.PublishLog;
 import tipfleet.lab.load.Workload;
 import tipfleet.lab.record.FaultLog;
@@ -45,7 +45,7 @@ public final class ChaosRun {
      *
      * @param unrecovered the nodes that ended it early, by not becoming ready again
      */
-    public record Outcome(Report report, List<String> unrecovered) {}
+    public record Result(CheckReport report, List<String> unrecovered) {}
 
     private final ChaosSettings settings;
     private final Sandbox sandbox;
@@ -62,7 +62,7 @@ public final class ChaosRun {
     }
 
     /** Must be called in a process that {@link Sandbox#relaunch} started. */
-    public static Outcome run(ChaosSettings settings) throws IOException, InterruptedException {
+    public static Result run(ChaosSettings settings) throws IOException, InterruptedException {
         Sandbox sandbox = Sandbox.enter();
         var fleet = settings.fleet();
         Path records = fleet.directory().resolve("record");
@@ -72,7 +72,7 @@ public final class ChaosRun {
         }
     }
 
-    private Outcome run() throws IOException, InterruptedException {
+    private Result run() throws IOException, InterruptedException {
         requireNamedNodes();
         testbed.startAll();
         testbed.fronts().forEach(node -> log.node(node.id(), node.url().toString()));
@@ -92,9 +92,9 @@ public final class ChaosRun {
         Summaries summaries = Summaries.read(List.of(records));
 
         Exports.verify(directory, settings.ledger(), summaries.tips(), settings.exports(), log);
-        Report report = new Report(summaries, FaultLogParser.read(records.resolve(FaultLog.FILE_NAME)));
+        CheckReport report = new CheckReport(summaries, FaultLogParser.read(records.resolve(FaultLog.FILE_NAME)));
         report.writeTimeline(directory.resolve(TIMELINE));
-        return new Outcome(report, unrecovered.stream().map(LocalNode::id).toList());
+        return new Result(report, unrecovered.stream().map(LocalNode::id).toList());
     }
 
     private List<LocalNode> underLoad(Publisher ledger, RecordWriter record) throws IOException, InterruptedException {
@@ -133,7 +133,7 @@ public final class ChaosRun {
                 Workload.standard(settings.rate(), settings.length().plus(LONGEST_EPISODE), Duration.ZERO),
                 settings.ledger().seed(),
                 (int) Math.ceil(settings.rate() / REQUESTS_PER_THREAD),
-                Patience.STANDARD,
+                ClientDeadlines.STANDARD,
                 null,
                 new LoadSettings.Recording(
                         records, HOST, Duration.ZERO, (int) Math.ceil(settings.rate() / REQUESTS_PER_CHAIN)));

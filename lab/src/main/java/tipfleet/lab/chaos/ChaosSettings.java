@@ -13,4 +13,9 @@ import tipfleet.lab.synthetic.LedgerSettings;
  * @param exports how many abandoned tips to export at the end
  */
 public record ChaosSettings(
-        FleetSettings fleet, LedgerSettings ledger, Schedule schedule, Duration length, double rate, int exports) {}
+        FleetSettings fleet,
+        LedgerSettings ledger,
+        FaultSchedule schedule,
+        Duration length,
+        double rate,
+        int exports) {}

@@ -43,7 +43,7 @@ final class Director {
     }
 
     /** Returns the nodes that did not recover from an episode, which ends the run, or none. */
-    List<LocalNode> play(Schedule schedule, Duration length, long seed) throws IOException, InterruptedException {
+    List<LocalNode> play(FaultSchedule schedule, Duration length, long seed) throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
         long deadline = System.nanoTime() + length.toNanos();
         Thread.sleep(CALM);

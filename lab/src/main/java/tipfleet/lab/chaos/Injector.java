@@ -31,7 +31,7 @@ final class Injector {
     private final Firewall firewall;
     private final @Nullable DelayLine delayLine;
 
-    Injector(Sandbox sandbox, Schedule schedule, Testbed testbed, Supervisor supervisor, FaultLogWriter log)
+    Injector(Sandbox sandbox, FaultSchedule schedule, Testbed testbed, Supervisor supervisor, FaultLogWriter log)
             throws IOException, InterruptedException {
         this.testbed = testbed;
         this.supervisor = supervisor;

@@ -44,7 +44,7 @@ final class RpcProbe implements AutoCloseable {
                 .build();
         long sent = RecordClock.nowMicros();
         Reply reply;
-        Attempt.Verdict verdict = Attempt.Verdict.UNCHECKED;
+        Attempt.Correctness verdict = Attempt.Correctness.UNCHECKED;
         try {
             HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
             reply = Replies.classifyRpc(
@@ -58,14 +58,14 @@ final class RpcProbe implements AutoCloseable {
                         .asString("");
                 boolean right =
                         result.equals("0x" + Long.toHexString(answer.block().height()));
-                verdict = right ? Attempt.Verdict.RIGHT : Attempt.Verdict.WRONG;
+                verdict = right ? Attempt.Correctness.RIGHT : Attempt.Correctness.WRONG;
             }
         } catch (HttpTimeoutException e) {
             reply = Reply.None.TIMED_OUT;
         } catch (IOException e) {
             reply = Reply.None.CONNECTION_FAILED;
         }
-        String note = verdict == Attempt.Verdict.WRONG ? "eth_blockNumber is not the named block's height" : "";
+        String note = verdict == Attempt.Correctness.WRONG ? "eth_blockNumber is not the named block's height" : "";
         long received = RecordClock.nowMicros();
         record.write(new Attempt(
                 replica.toString(),

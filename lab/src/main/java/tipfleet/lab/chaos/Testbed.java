@@ -28,7 +28,7 @@ final class Testbed implements AutoCloseable {
     private final @Nullable WallClocks clocks;
     private boolean closed;
 
-    Testbed(Sandbox sandbox, FleetSettings settings, Schedule schedule) throws IOException, InterruptedException {
+    Testbed(Sandbox sandbox, FleetSettings settings, FaultSchedule schedule) throws IOException, InterruptedException {
         volumes = new Volumes(sandbox, schedule);
         clocks = schedule.has(FaultKind.CLOCK_STEP)
                 ? new WallClocks(settings.directory().resolve("clocks"))

@@ -31,7 +31,7 @@ final class Volumes {
     private final Sandbox sandbox;
     private final Kind kind;
 
-    Volumes(Sandbox sandbox, Schedule schedule) {
+    Volumes(Sandbox sandbox, FaultSchedule schedule) {
         this.sandbox = sandbox;
         if (schedule.has(FaultKind.POWER_LOSS)) {
             kind = Kind.EXT4;

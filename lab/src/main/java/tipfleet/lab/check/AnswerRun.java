@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * after the one before and received within {@link #LINK} of that one's sending. That is enough to tell afterwards
  * whether any answer lies wholly inside a given period, if the period is longer than a link.
  */
-record AnswerRun(Exchange first, Exchange last) {
+record AnswerRun(Witness first, Witness last) {
     static final long LINK = 500 * Times.MILLISECOND;
 
     String replica() {
@@ -28,7 +28,7 @@ record AnswerRun(Exchange first, Exchange last) {
     static final class Builder {
         private final Map<String, TreeMap<Long, AnswerRun>> runsByReplica = new HashMap<>();
 
-        void add(Exchange answer) {
+        void add(Witness answer) {
             TreeMap<Long, AnswerRun> runs = runsByReplica.computeIfAbsent(answer.replica(), _ -> new TreeMap<>());
             Map.Entry<Long, AnswerRun> entry = runs.floorEntry(answer.sent());
             if (entry == null) {
@@ -40,7 +40,7 @@ record AnswerRun(Exchange first, Exchange last) {
             if (later && answer.received() - run.last.sent() > LINK) {
                 runs.put(answer.sent(), new AnswerRun(answer, answer));
             } else if (later || answer.received() < run.first.received()) {
-                Exchange first = answer.received() < run.first.received() ? answer : run.first;
+                Witness first = answer.received() < run.first.received() ? answer : run.first;
                 runs.put(entry.getKey(), new AnswerRun(first, later ? answer : run.last));
             }
         }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import tipfleet.lab.check.Summary.Body;
-import tipfleet.lab.record.BlockName;
+import tipfleet.lab.record.ReportedBlock;
 
 /**
  * Compares every answer with the earlier ones to the same query at the same block, for the blocks named most recently.
@@ -32,7 +32,7 @@ final class BodyComparison {
         }
     }
 
-    private final LinkedHashMap<BlockName, Map<Long, Seen>> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<ReportedBlock, Map<Long, Seen>> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final TreeSet<Seen> sample = new TreeSet<>(Comparator.<Seen, Boolean>comparing(seen -> !seen.repeated)
             .thenComparingLong(Seen::lot)
             .thenComparingLong(seen -> seen.body.fingerprint()));

@@ -10,7 +10,7 @@ import tipfleet.lab.record.NodeRole;
 final class DurabilityCheck {
     private DurabilityCheck() {}
 
-    static Verdict judge(Run run) {
+    static PromiseResult judge(Run run) {
         Violations violations = new Violations();
         List<String> findings = new ArrayList<>();
         FaultLog log = run.log();
@@ -35,8 +35,8 @@ final class DurabilityCheck {
         }
         findings.add("%d restarts of a quorum or losses of a disk; %d former tips exported"
                 .formatted(threats.size(), log.exports().size()));
-        return Verdict.of(
-                Verdict.Promise.P5, !threats.isEmpty() || !log.exports().isEmpty(), findings, violations);
+        return PromiseResult.of(
+                PromiseResult.Promise.P5, !threats.isEmpty() || !log.exports().isEmpty(), findings, violations);
     }
 
     private static boolean restartsQuorum(FaultLog log, Fault fault) {

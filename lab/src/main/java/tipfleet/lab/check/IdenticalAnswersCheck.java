@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.Map;
 import tipfleet.lab.check.Summary.Body;
 import tipfleet.lab.check.Summary.Named;
-import tipfleet.lab.record.BlockName;
+import tipfleet.lab.record.ReportedBlock;
 
 /** P1. Every response names its block, and two responses naming the same block are identical. */
 final class IdenticalAnswersCheck {
-    private record Question(BlockName block, long query) {}
+    private record Question(ReportedBlock block, long query) {}
 
     private IdenticalAnswersCheck() {}
 
-    static Verdict judge(Run run) {
+    static PromiseResult judge(Run run) {
         Violations violations = new Violations();
         run.summaries().forEach(summary -> violations.addAll(summary.wrongAnswers()));
         long acrossProcesses = compareSamples(run, violations);
@@ -27,7 +27,7 @@ final class IdenticalAnswersCheck {
                         run.sum(Summary::compared),
                         run.sum(summary -> summary.bodies().repeats()),
                         acrossProcesses);
-        return Verdict.of(Verdict.Promise.P1, answers > 0, List.of(finding), violations);
+        return PromiseResult.of(PromiseResult.Promise.P1, answers > 0, List.of(finding), violations);
     }
 
     private static long compareSamples(Run run, Violations violations) {
@@ -48,7 +48,7 @@ final class IdenticalAnswersCheck {
     /** Each named block was published, and blocks and epochs pair off one to one. */
     private static void checkNames(Run run, Violations violations) {
         Map<Long, Named> byEpoch = new HashMap<>();
-        Map<BlockName, Named> byBlock = new HashMap<>();
+        Map<ReportedBlock, Named> byBlock = new HashMap<>();
         for (Run.TipChange change : run.tipChanges()) {
             Named tip = change.tip();
             if (!run.ledger().blocks().isEmpty()

@@ -9,9 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tipfleet.lab.record.BlockName;
 import tipfleet.lab.record.Fault;
 import tipfleet.lab.record.Publication;
+import tipfleet.lab.record.ReportedBlock;
 import tipfleet.protocol.ledger.Hash;
 
 /**
@@ -21,12 +21,12 @@ import tipfleet.protocol.ledger.Hash;
  */
 final class LedgerHistory {
     /** A published block; {@code accepted} is {@link Fault#NEVER} if the feed never said so. */
-    record Published(int order, BlockName name, Hash parent, long offered, long accepted) {}
+    record Published(int order, ReportedBlock name, Hash parent, long offered, long accepted) {}
 
     private final List<Published> blocks;
     private final long[] abandonedAt;
     private final Map<Hash, Published> byHash = new HashMap<>();
-    private final Map<BlockName, Hash> parents = new HashMap<>();
+    private final Map<ReportedBlock, Hash> parents = new HashMap<>();
 
     LedgerHistory(List<Publication> publications) {
         Map<Hash, Publication> offers = new LinkedHashMap<>();
@@ -69,13 +69,13 @@ final class LedgerHistory {
     }
 
     @Nullable
-    Published find(BlockName name) {
+    Published find(ReportedBlock name) {
         Published block = byHash.get(name.hash());
         return block != null && block.name().equals(name) ? block : null;
     }
 
     /** The block's place in the order, or -1 if it was not published. */
-    int order(BlockName name) {
+    int order(ReportedBlock name) {
         Published block = find(name);
         return block == null ? -1 : block.order();
     }
@@ -86,14 +86,14 @@ final class LedgerHistory {
     }
 
     /** Whether the block was posted, but never as the head. */
-    boolean isOnlyStaged(BlockName block) {
+    boolean isOnlyStaged(ReportedBlock block) {
         return parents.containsKey(block) && find(block) == null;
     }
 
-    boolean isOnChainOf(BlockName block, BlockName descendant) {
-        BlockName walker = descendant;
+    boolean isOnChainOf(ReportedBlock block, ReportedBlock descendant) {
+        ReportedBlock walker = descendant;
         while (walker.height() > block.height() && parents.containsKey(walker)) {
-            walker = new BlockName(walker.height() - 1, parents.get(walker));
+            walker = new ReportedBlock(walker.height() - 1, parents.get(walker));
         }
         return walker.equals(block) && parents.containsKey(block);
     }

@@ -23,7 +23,7 @@ final class OrderCheck {
         return steps;
     }
 
-    static Verdict judge(Run run) {
+    static PromiseResult judge(Run run) {
         Violations violations = new Violations();
         LedgerHistory ledger = run.ledger();
         for (StepBack step : stepsBack(run)) {
@@ -49,7 +49,7 @@ final class OrderCheck {
         if (ledger.blocks().isEmpty()) {
             findings.add("the publisher's record is missing, so order was judged by the fleet's epochs alone");
         }
-        return Verdict.of(Verdict.Promise.P2, run.tipChanges().size() > 1, findings, violations);
+        return PromiseResult.of(PromiseResult.Promise.P2, run.tipChanges().size() > 1, findings, violations);
     }
 
     /**

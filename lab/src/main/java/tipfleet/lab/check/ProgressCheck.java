@@ -58,14 +58,14 @@ final class ProgressCheck {
         return Math.min(block.accepted(), block.offered() + usualPosting);
     }
 
-    static Verdict judge(Run run, Conditions conditions) {
+    static PromiseResult judge(Run run, Conditions conditions) {
         return new ProgressCheck(run, conditions).judge();
     }
 
-    private Verdict judge() {
+    private PromiseResult judge() {
         if (blocks.isEmpty()) {
             findings.add("the record has no published block; the publisher must keep a record too");
-            return Verdict.of(Verdict.Promise.P4, false, findings, violations);
+            return PromiseResult.of(PromiseResult.Promise.P4, false, findings, violations);
         }
         if (hasLogs()) {
             checkHolds(Limits.SPREAD);
@@ -80,7 +80,7 @@ final class ProgressCheck {
                 timed++;
             }
         }
-        return Verdict.of(Verdict.Promise.P4, timed > 0, findings, violations);
+        return PromiseResult.of(PromiseResult.Promise.P4, timed > 0, findings, violations);
     }
 
     private boolean hasLogs() {

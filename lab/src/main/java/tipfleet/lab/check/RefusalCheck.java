@@ -19,11 +19,11 @@ final class RefusalCheck {
         this.conditions = conditions;
     }
 
-    static Verdict judge(Run run, Conditions conditions) {
+    static PromiseResult judge(Run run, Conditions conditions) {
         return new RefusalCheck(run, conditions).judge();
     }
 
-    private Verdict judge() {
+    private PromiseResult judge() {
         run.answerRuns().forEach(this::checkCutOffs);
         run.summaries().forEach(summary -> violations.addAll(summary.badRefusals()));
         run.all(Summary::slowFailures).forEach(this::checkPrompt);
@@ -50,7 +50,7 @@ final class RefusalCheck {
                                             ? "a lease allows " + Times.span(Limits.LEASE)
                                             : "none is allowed"));
         }
-        return Verdict.of(Verdict.Promise.P3, cutOffs > 0 || !codes.isEmpty(), findings, violations);
+        return PromiseResult.of(PromiseResult.Promise.P3, cutOffs > 0 || !codes.isEmpty(), findings, violations);
     }
 
     private void checkCutOffs(String replica, List<AnswerRun> answers) {
@@ -78,7 +78,7 @@ final class RefusalCheck {
         }
     }
 
-    private void checkPrompt(Exchange slow) {
+    private void checkPrompt(Witness slow) {
         Period waited = new Period(slow.sent(), slow.received());
         boolean unreachable = conditions
                 .impairmentsOf(run.log().nameOf(slow.replica()))

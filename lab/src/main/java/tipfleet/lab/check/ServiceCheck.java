@@ -12,7 +12,7 @@ final class ServiceCheck {
 
     private ServiceCheck() {}
 
-    static Verdict judge(Run run, Conditions conditions) {
+    static PromiseResult judge(Run run, Conditions conditions) {
         Violations violations = new Violations();
         List<Period> mayFail = conditions.readsMayFail();
         Slice total = run.total(run.watched());
@@ -37,7 +37,7 @@ final class ServiceCheck {
         if (cutShort > 0) {
             findings.add(cutShort + " record files were cut short, so their last attempts are missing");
         }
-        return Verdict.of(Verdict.Promise.SERVICE, true, findings, violations);
+        return PromiseResult.of(PromiseResult.Promise.SERVICE, true, findings, violations);
     }
 
     private static long checkSilences(Run run, List<Period> mayFail, Violations violations) {

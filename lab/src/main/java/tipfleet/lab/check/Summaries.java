@@ -19,12 +19,12 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import tipfleet.lab.record.Attempt;
-import tipfleet.lab.record.BlockName;
 import tipfleet.lab.record.Entry;
 import tipfleet.lab.record.FaultLog;
 import tipfleet.lab.record.Holding;
 import tipfleet.lab.record.Publication;
 import tipfleet.lab.record.RecordReader;
+import tipfleet.lab.record.ReportedBlock;
 import tipfleet.lab.record.Source;
 import tipfleet.protocol.ledger.Hash;
 import tools.jackson.core.JacksonException;
@@ -102,15 +102,15 @@ public final class Summaries {
 
     public Tips tips() {
         Run run = new Run(this, FaultLog.NONE);
-        List<BlockName> tips = run.tipChanges().stream()
+        List<ReportedBlock> tips = run.tipChanges().stream()
                 .map(change -> change.tip().block())
                 .filter(block -> run.ledger().find(block) != null)
                 .toList();
         return new Tips(
-                tips.stream().map(BlockName::hash).toList(),
+                tips.stream().map(ReportedBlock::hash).toList(),
                 tips.stream()
                         .filter(block -> !run.ledger().isOnChainOf(block, tips.getLast()))
-                        .map(BlockName::hash)
+                        .map(ReportedBlock::hash)
                         .toList());
     }
 

@@ -33,7 +33,7 @@ final class Summarizer {
     private final Violations badRefusals = new Violations();
     private final BodyComparison bodies = new BodyComparison(wrongAnswers);
     private final Map<String, Long> refusalCodes = new TreeMap<>();
-    private final Map<ReplicaSecond, Exchange> slowFailures = new LinkedHashMap<>();
+    private final Map<ReplicaSecond, Witness> slowFailures = new LinkedHashMap<>();
     private long compared;
     private long slowestRefusal;
 
@@ -41,11 +41,11 @@ final class Summarizer {
     void add(int file, Entry entry) {
         switch (entry) {
             case Publication publication -> publications.add(publication);
-            case Attempt attempt -> add(file, attempt, Exchange.of(attempt));
+            case Attempt attempt -> add(file, attempt, Witness.of(attempt));
         }
     }
 
-    private void add(int file, Attempt attempt, Exchange exchange) {
+    private void add(int file, Attempt attempt, Witness exchange) {
         long sliceStart = exchange.received() - Math.floorMod(exchange.received(), Slice.LENGTH);
         slices.computeIfAbsent(sliceStart, _ -> new Slice.Builder()).add(attempt);
         switch (attempt.reply()) {
@@ -73,18 +73,18 @@ final class Summarizer {
     }
 
     private void noteContent(Attempt attempt, Reply.Answer answer) {
-        if (attempt.verdict() != Attempt.Verdict.UNCHECKED) {
+        if (attempt.verdict() != Attempt.Correctness.UNCHECKED) {
             compared++;
         }
-        if (attempt.verdict() == Attempt.Verdict.WRONG) {
+        if (attempt.verdict() == Attempt.Correctness.WRONG) {
             wrongAnswers.add(
-                    "the model disagrees with %s at %s: %s", Exchange.of(attempt), answer.block(), attempt.note());
+                    "the model disagrees with %s at %s: %s", Witness.of(attempt), answer.block(), attempt.note());
         }
         long response = answer.bodyFingerprint() ^ answer.status();
         bodies.add(new Summary.Body(answer.block(), attempt.query(), response, attempt.replica()));
     }
 
-    private void noteOrder(Named tip, Exchange exchange) {
+    private void noteOrder(Named tip, Witness exchange) {
         sightings.merge(
                 tip,
                 new Sighting(tip, exchange, exchange),
@@ -94,14 +94,14 @@ final class Summarizer {
                         exchange.sent() > seen.lastStarted().sent() ? exchange : seen.lastStarted()));
     }
 
-    private void noteChainRead(Chain chain, Named tip, Exchange exchange) {
+    private void noteChainRead(Chain chain, Named tip, Witness exchange) {
         Named before = chainEnds.put(chain, tip);
         if (before != null && !before.equals(tip)) {
             chainSteps.putIfAbsent(new Move(before, tip), new ChainStep(before, tip, exchange));
         }
     }
 
-    private void noteIfSlow(Exchange exchange) {
+    private void noteIfSlow(Witness exchange) {
         if (exchange.duration() > Limits.PROMPT_REFUSAL) {
             slowFailures.putIfAbsent(new ReplicaSecond(exchange.replica(), exchange.sent() / Times.SECOND), exchange);
         }

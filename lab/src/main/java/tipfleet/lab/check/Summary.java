@@ -2,8 +2,8 @@ package tipfleet.lab.check;
 
 import java.util.List;
 import java.util.Map;
-import tipfleet.lab.record.BlockName;
 import tipfleet.lab.record.Publication;
+import tipfleet.lab.record.ReportedBlock;
 import tipfleet.lab.record.Source;
 
 /**
@@ -28,11 +28,11 @@ record Summary(
         Violations.Found badRefusals,
         Map<String, Long> refusalCodes,
         long slowestRefusal,
-        List<Exchange> slowFailures,
+        List<Witness> slowFailures,
         int filesCutShort) {
 
     /** A tip as answers name it. */
-    record Named(BlockName block, long epoch) {
+    record Named(ReportedBlock block, long epoch) {
         @Override
         public String toString() {
             return block + " (epoch " + epoch + ")";
@@ -43,13 +43,13 @@ record Summary(
      * The two answers that decide P2 for one tip. If any answer from it finished before some request began, then the
      * first to finish did; and if any request for it began after some answer finished, then the last to begin did.
      */
-    record Sighting(Named tip, Exchange firstFinished, Exchange lastStarted) {}
+    record Sighting(Named tip, Witness firstFinished, Witness lastStarted) {}
 
     /** Two reads in a row of one chain that named different tips. */
-    record ChainStep(Named from, Named to, Exchange second) {}
+    record ChainStep(Named from, Named to, Witness second) {}
 
     /** What one query gave at one block. */
-    record Body(BlockName block, long query, long fingerprint, String replica) {}
+    record Body(ReportedBlock block, long query, long fingerprint, String replica) {}
 
     /** How many answers were compared with an earlier one here, and some to compare with other processes'. */
     record Bodies(long repeats, List<Body> sample) {}

@@ -49,7 +49,7 @@ final class TimelinePage {
         columns = List.copyOf(merged.values());
     }
 
-    static String render(Run run, List<Verdict> verdicts) {
+    static String render(Run run, List<PromiseResult> verdicts) {
         TimelinePage page = new TimelinePage(run);
         StringBuilder html = new StringBuilder(HEAD);
         verdicts.forEach(verdict ->
@@ -60,7 +60,7 @@ final class TimelinePage {
         return html.append("</html>\n").toString();
     }
 
-    private static String details(Verdict verdict) {
+    private static String details(PromiseResult verdict) {
         StringBuilder html = new StringBuilder("<h2 class=\"%s\">%s %1$s: %s</h2>\n<ul>\n"
                 .formatted(
                         verdict.status(), verdict.promise(), verdict.promise().text()));

@@ -17,8 +17,8 @@ import picocli.CommandLine.Spec;
 import tipfleet.cli.SizeConverter;
 import tipfleet.lab.chaos.ChaosRun;
 import tipfleet.lab.chaos.ChaosSettings;
+import tipfleet.lab.chaos.FaultSchedule;
 import tipfleet.lab.chaos.Sandbox;
-import tipfleet.lab.chaos.Schedule;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.record.FaultKind;
 import tipfleet.lab.synthetic.LedgerSettings;
@@ -106,7 +106,7 @@ final class ChaosCommand implements Callable<Integer> {
             options.remove(spec.name());
             return Sandbox.relaunch(options);
         }
-        ChaosRun.Outcome outcome = ChaosRun.run(settings);
+        ChaosRun.Result outcome = ChaosRun.run(settings);
         PrintWriter out = spec.commandLine().getOut();
         out.println(outcome.report());
         if (!outcome.unrecovered().isEmpty()) {
@@ -129,8 +129,9 @@ final class ChaosCommand implements Callable<Integer> {
                 .withOwnAddresses()
                 .with(Role.REPLICA, replicaOptions.toArray(String[]::new));
         try {
-            Schedule schedule =
-                    script == null ? Schedule.drawn(seed, duration) : Schedule.parse(Files.readString(script));
+            FaultSchedule schedule = script == null
+                    ? FaultSchedule.drawn(seed, duration)
+                    : FaultSchedule.parse(Files.readString(script));
             return new ChaosSettings(
                     fleet,
                     LedgerSettings.of(seed, blockBytes, blockInterval).withForkPercent(FORK_PERCENT),

@@ -12,7 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tipfleet.lab.check.Report;
+import tipfleet.lab.check.CheckReport;
 import tipfleet.lab.check.Summaries;
 import tipfleet.lab.record.FaultLog;
 import tipfleet.lab.record.FaultLogParser;
@@ -56,7 +56,7 @@ final class CheckCommand implements Callable<Integer> {
             return 0;
         }
         FaultLog log = faultLog();
-        Report report = new Report(Summaries.read(paths), log);
+        CheckReport report = new CheckReport(Summaries.read(paths), log);
         PrintWriter out = spec.commandLine().getOut();
         out.println(report);
         out.flush();

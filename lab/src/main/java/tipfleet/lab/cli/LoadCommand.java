@@ -18,14 +18,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tipfleet.cli.ReplicaListOptions;
+import tipfleet.lab.load.ClientDeadlines;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.LoadRun;
 import tipfleet.lab.load.LoadSettings;
-import tipfleet.lab.load.Patience;
 import tipfleet.lab.load.Progress;
 import tipfleet.lab.load.Workload;
 import tipfleet.lab.report.Line;
-import tipfleet.lab.report.Report;
+import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.ReportText;
 import tipfleet.lab.report.ResultFile;
 import tipfleet.lab.report.Results;
@@ -113,7 +113,7 @@ final class LoadCommand implements Callable<Integer> {
                 Consumer<Line> lines = new Progress(out, settings.workload()).andThen(results.newSource()::add);
                 run(settings, file == null ? lines : lines.andThen(file::append), out);
             }
-            Report report = results.report(List.of());
+            LoadReport report = results.report(List.of());
             out.print(ReportText.of(report));
             out.flush();
             return report.everyAnswerRight() ? 0 : 1;
@@ -145,7 +145,7 @@ final class LoadCommand implements Callable<Integer> {
                 workload,
                 seed == null ? new SecureRandom().nextLong() : seed,
                 threads == null ? LoadSettings.threadsFor(workload) : threads,
-                new Patience(hedge, attempt, giveUp),
+                new ClientDeadlines(hedge, attempt, giveUp),
                 start == null ? null : instant(start),
                 recording));
     }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tipfleet.lab.report.Report;
+import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.ReportPlot;
 import tipfleet.lab.report.ReportText;
 import tipfleet.lab.report.Results;
@@ -52,7 +52,7 @@ final class LoadMergeCommand implements Callable<Integer> {
                 SetupException.validated(() -> Objects.requireNonNullElse(ranges, List.<String>of()).stream()
                         .map(TimeRange::parse)
                         .toList());
-        Report report = Results.read(places).report(parts);
+        LoadReport report = Results.read(places).report(parts);
         PrintWriter out = spec.commandLine().getOut();
         out.print(ReportText.of(report));
         out.flush();

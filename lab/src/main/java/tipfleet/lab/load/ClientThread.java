@@ -14,7 +14,7 @@ import tipfleet.lab.balance.ReplicaAddress;
 import tipfleet.lab.record.RecordClock;
 import tipfleet.lab.record.RecordWriter;
 import tipfleet.lab.report.Count;
-import tipfleet.lab.report.Tally;
+import tipfleet.lab.report.IntervalStats;
 
 /** One event loop's share of a run. Everything that it builds belongs to that loop. */
 final class ClientThread {
@@ -27,7 +27,7 @@ final class ClientThread {
     private final EventLoop loop;
     private final FollowedLedger ledger;
     private final RunTimes times;
-    private final Schedule schedule;
+    private final ArrivalSchedule schedule;
     private final QueryMaker queries;
     private final Tallies tallies;
     private final Balancer balancer;
@@ -44,17 +44,17 @@ final class ClientThread {
             RunTimes times,
             SplittableRandom random,
             @Nullable RecordWriter record,
-            Consumer<Tally> seconds) {
+            Consumer<IntervalStats> seconds) {
         this.loop = loop;
         this.ledger = ledger;
         this.times = times;
         Workload workload = settings.workload();
-        schedule = new Schedule(
+        schedule = new ArrivalSchedule(
                 workload, 1.0 / settings.threads(), times.firstMicros(), times.startMicros(), random.split());
         queries = new QueryMaker(workload, ledger.model(), random.split());
-        tallies = new Tallies(times.firstMicros() / Tally.MICROS_PER_SECOND, seconds);
+        tallies = new Tallies(times.firstMicros() / IntervalStats.MICROS_PER_SECOND, seconds);
         var owner = new Owner(loop, RecordClock::nowMicros, finished::completeExceptionally);
-        Patience patience = settings.patience();
+        ClientDeadlines patience = settings.patience();
         balancer = new Balancer(owner, settings.threads(), patience.hedge(), patience.attempt(), random.split());
         balancer.setReplicas(
                 settings.replicas().stream().map(ReplicaAddress::resolve).toList());

@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tipfleet.lab.model.LedgerModel;
 import tipfleet.lab.model.ModelBlock;
-import tipfleet.lab.record.BlockName;
+import tipfleet.lab.record.ReportedBlock;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.SyntheticName;
 import tipfleet.runtime.os.LowPriority;
@@ -56,7 +56,7 @@ public final class FollowedLedger implements AutoCloseable {
     /** The same, with the blocks that an earlier client left in the file {@code kept}. */
     public static FollowedLedger of(List<URI> replicas, Duration neededFor, @Nullable Path kept)
             throws IOException, InterruptedException {
-        BlockName tip = firstTip(replicas);
+        ReportedBlock tip = firstTip(replicas);
         SyntheticName name = SyntheticName.of(tip.hash())
                 .orElseThrow(() -> new SetupException("the fleet's tip, " + tip + ", is not a block of this version's"
                         + " synthetic ledger, so answers cannot be checked; publish with `tipfleet synthetic`"));
@@ -112,7 +112,7 @@ public final class FollowedLedger implements AutoCloseable {
         }
     }
 
-    private static BlockName firstTip(List<URI> replicas) throws InterruptedException {
+    private static ReportedBlock firstTip(List<URI> replicas) throws InterruptedException {
         long deadline = System.nanoTime() + FIRST_TIP_PATIENCE.toNanos();
         String outcome = "";
         try (var http = HttpClient.newBuilder()
@@ -126,7 +126,7 @@ public final class FollowedLedger implements AutoCloseable {
                             HttpRequest.newBuilder(url).timeout(ASK_TIMEOUT).build();
                     var response = http.send(request, HttpResponse.BodyHandlers.discarding());
                     if (response.statusCode() != 503) {
-                        return BlockName.parse(
+                        return ReportedBlock.parse(
                                 response.headers().firstValue(BLOCK_HEADER).orElse(""));
                     }
                     outcome = url + " refused";

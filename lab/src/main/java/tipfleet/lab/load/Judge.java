@@ -5,22 +5,22 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.lab.balance.Exchange;
 import tipfleet.lab.balance.Response;
 import tipfleet.lab.model.AnswerChecker;
+import tipfleet.lab.model.Comparison;
 import tipfleet.lab.model.ModelBlock;
 import tipfleet.lab.model.Query;
-import tipfleet.lab.model.Verdict;
 import tipfleet.lab.record.Attempt;
-import tipfleet.lab.record.BlockName;
 import tipfleet.lab.record.Fingerprint;
 import tipfleet.lab.record.RecordWriter;
 import tipfleet.lab.record.Replies;
 import tipfleet.lab.record.Reply;
+import tipfleet.lab.record.ReportedBlock;
 import tipfleet.lab.report.Count;
 
 /** Decides what each of a thread's attempts came to, counts it, and writes it to the record if there is one. */
 final class Judge {
     private static final String NO_REPLICA = "(none)";
 
-    enum Outcome {
+    enum Grade {
         RIGHT,
         /** Wrong or stale. */
         BAD,
@@ -60,32 +60,32 @@ final class Judge {
     }
 
     /** An answer ends the request if it is still {@code awaited}. */
-    Outcome judge(Exchange exchange, Question question, int chain, boolean awaited, Response response, long now) {
+    Grade judge(Exchange exchange, Question question, int chain, boolean awaited, Response response, long now) {
         int status = response.status();
         length = response.body().readableBytes();
         body = length > body.length ? new byte[2 * length] : body;
         response.body().readBytes(body, 0, length);
         if (status != 200 && status != 404 && status != 409) {
             noAnswer(exchange, question, chain, classify(response), now);
-            return Outcome.NO_ANSWER;
+            return Grade.NO_ANSWER;
         }
         ModelBlock tip = blockNamed(Objects.requireNonNullElse(response.header(FollowedLedger.BLOCK_HEADER), ""));
-        Verdict verdict = tip == null
-                ? new Verdict.Wrong("the answer names no block of this ledger")
+        Comparison verdict = tip == null
+                ? new Comparison.Wrong("the answer names no block of this ledger")
                 : checker.check(question.query(), tip, status, body, length);
         String note = "";
         switch (verdict) {
-            case Verdict.Right(var nextPage) when nextPage != null -> queries.offerNextPage(nextPage);
-            case Verdict.Right _ -> {}
-            case Verdict.Wrong(var problem) -> note = fault(Count.WRONG, exchange, question, problem);
+            case Comparison.Right(var nextPage) when nextPage != null -> queries.offerNextPage(nextPage);
+            case Comparison.Right _ -> {}
+            case Comparison.Wrong(var problem) -> note = fault(Count.WRONG, exchange, question, problem);
         }
         if (record != null) {
             Reply reply = tip != null && note.isEmpty() ? rightAnswer(response, tip) : classify(response);
-            var recorded = note.isEmpty() ? Attempt.Verdict.RIGHT : Attempt.Verdict.WRONG;
+            var recorded = note.isEmpty() ? Attempt.Correctness.RIGHT : Attempt.Correctness.WRONG;
             record.write(attempt(exchange, question, chain, now, awaited, reply, recorded, note));
         }
         boolean inOrder = tip == null || checkOrder(exchange, question, tip, now);
-        return inOrder && note.isEmpty() ? Outcome.RIGHT : Outcome.BAD;
+        return inOrder && note.isEmpty() ? Grade.RIGHT : Grade.BAD;
     }
 
     void unanswered(Exchange exchange, Question question, int chain, Exchange.Failure failure, long now) {
@@ -102,7 +102,7 @@ final class Judge {
             tallies.at(question.dueMicros()).add(reply instanceof Reply.Refusal ? Count.REFUSED : Count.BROKEN, 1);
         }
         if (record != null) {
-            record.write(attempt(exchange, question, chain, now, false, reply, Attempt.Verdict.UNCHECKED, ""));
+            record.write(attempt(exchange, question, chain, now, false, reply, Attempt.Correctness.UNCHECKED, ""));
         }
     }
 
@@ -118,7 +118,7 @@ final class Judge {
                     now,
                     true,
                     Reply.None.TIMED_OUT,
-                    Attempt.Verdict.UNCHECKED,
+                    Attempt.Correctness.UNCHECKED,
                     ""));
         }
     }
@@ -128,7 +128,7 @@ final class Judge {
         try {
             return new Reply.Answer(
                     response.status(),
-                    new BlockName(tip.header().height(), tip.header().hash()),
+                    new ReportedBlock(tip.header().height(), tip.header().hash()),
                     Long.parseLong(response.header("Ledger-Epoch")),
                     Fingerprint.of(body, length));
         } catch (NumberFormatException e) {
@@ -164,7 +164,7 @@ final class Judge {
         if (!header.equals(lastBlockHeader)) {
             lastBlockHeader = header;
             try {
-                BlockName name = BlockName.parse(header);
+                ReportedBlock name = ReportedBlock.parse(header);
                 ModelBlock block = ledger.model().block(name.hash());
                 lastBlock = block != null && block.header().height() == name.height() ? block : null;
             } catch (IllegalArgumentException e) {
@@ -181,7 +181,7 @@ final class Judge {
             long now,
             boolean last,
             Reply reply,
-            Attempt.Verdict verdict,
+            Attempt.Correctness verdict,
             String note) {
         return new Attempt(
                 exchange.target.url(),

@@ -16,8 +16,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.lab.record.RecordWriter;
+import tipfleet.lab.report.IntervalStats;
 import tipfleet.lab.report.Line;
-import tipfleet.lab.report.Tally;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.DescriptorTable;
 import tipfleet.runtime.os.Resources;
@@ -34,7 +34,7 @@ public final class LoadRun implements AutoCloseable {
     private final ExecutorService collector = resources.add(Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("load-results").daemon().factory()));
 
-    private final Map<Long, List<Tally>> partial = new HashMap<>();
+    private final Map<Long, List<IntervalStats>> partial = new HashMap<>();
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
 
     private LoadRun(LoadSettings settings, Consumer<Line> results) {
@@ -115,15 +115,15 @@ public final class LoadRun implements AutoCloseable {
         });
     }
 
-    private void collect(Tally share) {
+    private void collect(IntervalStats share) {
         watched(CompletableFuture.runAsync(() -> merge(share), collector));
     }
 
-    private void merge(Tally share) {
-        List<Tally> shares = partial.computeIfAbsent(share.second(), second -> new ArrayList<>());
+    private void merge(IntervalStats share) {
+        List<IntervalStats> shares = partial.computeIfAbsent(share.second(), second -> new ArrayList<>());
         shares.add(share);
         if (shares.size() == threads) {
-            var whole = new Tally(share.second());
+            var whole = new IntervalStats(share.second());
             shares.forEach(whole::add);
             partial.remove(share.second());
             results.accept(whole.toLine());

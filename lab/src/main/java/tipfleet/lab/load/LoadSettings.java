@@ -20,7 +20,7 @@ public record LoadSettings(
         Workload workload,
         long seed,
         int threads,
-        Patience patience,
+        ClientDeadlines patience,
         @Nullable Instant start,
         @Nullable Recording recording) {
     private static final int MAX_THREADS = 256;

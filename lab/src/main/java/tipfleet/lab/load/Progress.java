@@ -2,9 +2,9 @@ package tipfleet.lab.load;
 
 import java.io.PrintWriter;
 import java.util.function.Consumer;
+import tipfleet.lab.report.IntervalStats;
 import tipfleet.lab.report.Line;
 import tipfleet.lab.report.ReportText;
-import tipfleet.lab.report.Tally;
 
 /** Prints a line for every five seconds of a client's results, and each wrong answer that they describe. */
 public final class Progress implements Consumer<Line> {
@@ -13,7 +13,7 @@ public final class Progress implements Consumer<Line> {
     private final PrintWriter out;
     private final long durationSeconds;
     private long startSecond;
-    private Tally sum = new Tally(0);
+    private IntervalStats sum = new IntervalStats(0);
     private int seconds;
 
     public Progress(PrintWriter out, Workload workload) {
@@ -26,7 +26,7 @@ public final class Progress implements Consumer<Line> {
         if (line instanceof Line.Start start) {
             startSecond = start.second();
         } else if (line instanceof Line.Second second) {
-            sum.add(Tally.of(second));
+            sum.add(IntervalStats.of(second));
             seconds++;
             long elapsed = second.second() + 1 - startSecond;
             if (elapsed % SECONDS_PER_LINE == 0 || elapsed == durationSeconds) {
@@ -34,7 +34,7 @@ public final class Progress implements Consumer<Line> {
                 out.println(ReportText.progress(when, sum, seconds));
                 sum.problems().forEach(problem -> out.println("  " + problem));
                 out.flush();
-                sum = new Tally(0);
+                sum = new IntervalStats(0);
                 seconds = 0;
             }
         }

@@ -26,7 +26,7 @@ final class Requests {
 
     private final Deque<Request> waiting = new ArrayDeque<>();
 
-    Requests(Balancer balancer, Judge judge, Tallies tallies, Patience patience) {
+    Requests(Balancer balancer, Judge judge, Tallies tallies, ClientDeadlines patience) {
         this.balancer = balancer;
         this.judge = judge;
         this.tallies = tallies;
@@ -122,10 +122,10 @@ final class Requests {
 
         @Override
         protected void responded(Response response, long nowMicros) {
-            Judge.Outcome outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
-            if (outcome == Judge.Outcome.NO_ANSWER) {
+            Judge.Grade outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
+            if (outcome == Judge.Grade.NO_ANSWER) {
                 tryElsewhere();
-            } else if (!request.ended && outcome == Judge.Outcome.RIGHT) {
+            } else if (!request.ended && outcome == Judge.Grade.RIGHT) {
                 request.succeed(nowMicros);
             } else if (!request.ended) {
                 request.fail();

@@ -2,7 +2,7 @@ package tipfleet.lab.load;
 
 import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.lab.record.RecordClock;
-import tipfleet.lab.report.Tally;
+import tipfleet.lab.report.IntervalStats;
 
 /** When a run sends first, begins to measure, and stops sending. All are whole seconds, so that hosts' tallies merge. */
 final class RunTimes {
@@ -16,12 +16,13 @@ final class RunTimes {
     /** A client that is late for its start time shortens its warm-up, and then joins the run as it goes. */
     RunTimes(LoadSettings settings) {
         long earliest = wholeSecond(RecordClock.nowMicros() + LEAD_MICROS);
-        long warmUp = settings.workload().warmUp().toSeconds() * Tally.MICROS_PER_SECOND;
+        long warmUp = settings.workload().warmUp().toSeconds() * IntervalStats.MICROS_PER_SECOND;
         startMicros = settings.start() == null
                 ? earliest + warmUp
                 : wholeSecond(settings.start().toEpochMilli() * 1000);
         firstMicros = Math.max(earliest, startMicros - warmUp);
-        endMicros = new AtomicLong(startMicros + settings.workload().duration().toSeconds() * Tally.MICROS_PER_SECOND);
+        endMicros = new AtomicLong(
+                startMicros + settings.workload().duration().toSeconds() * IntervalStats.MICROS_PER_SECOND);
     }
 
     long firstMicros() {
@@ -41,6 +42,6 @@ final class RunTimes {
     }
 
     private static long wholeSecond(long micros) {
-        return Math.ceilDiv(micros, Tally.MICROS_PER_SECOND) * Tally.MICROS_PER_SECOND;
+        return Math.ceilDiv(micros, IntervalStats.MICROS_PER_SECOND) * IntervalStats.MICROS_PER_SECOND;
     }
 }

@@ -21,7 +21,7 @@ public final class AnswerChecker {
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
     private static final Pattern URL_SAFE = Pattern.compile("[A-Za-z0-9._~-]+");
-    private static final Verdict RIGHT = new Verdict.Right(null);
+    private static final Comparison RIGHT = new Comparison.Right(null);
     private static final int SHOWN_CHARS = 100;
 
     private final ExpectedAnswer expected;
@@ -31,10 +31,10 @@ public final class AnswerChecker {
     }
 
     /** Checks a response that says it is from {@code tip}, and whose body is the first {@code length} bytes. */
-    public Verdict check(Query query, ModelBlock tip, int status, byte[] body, int length) {
+    public Comparison check(Query query, ModelBlock tip, int status, byte[] body, int length) {
         expected.workOut(query, tip);
         if (status != expected.status()) {
-            return new Verdict.Wrong("the status is " + status + ", not " + expected.status());
+            return new Comparison.Wrong("the status is " + status + ", not " + expected.status());
         }
         int freeLength = length - expected.bodyLength();
         if (matchesBytes(body, freeLength)) {
@@ -45,10 +45,10 @@ public final class AnswerChecker {
         try {
             JsonNode actual = JSON.readTree(body, 0, length);
             return difference("body", JSON.readTree(expected.body(), 0, expected.bodyLength()), actual)
-                    .<Verdict>map(Verdict.Wrong::new)
+                    .<Comparison>map(Comparison.Wrong::new)
                     .orElseGet(() -> checkCursor(query, actual.at("/data/next").stringValue("")));
         } catch (JacksonException e) {
-            return new Verdict.Wrong("the body is not JSON");
+            return new Comparison.Wrong("the body is not JSON");
         }
     }
 
@@ -73,14 +73,14 @@ public final class AnswerChecker {
         return true;
     }
 
-    private Verdict checkCursor(Query query, String text) {
+    private Comparison checkCursor(Query query, String text) {
         Place last = expected.continuesAfter();
         if (last == null || !(query instanceof Query.Paged page)) {
             return RIGHT;
         }
         return URL_SAFE.matcher(text).matches()
-                ? new Verdict.Right(page.after(new Query.Cursor(text, last.block(), last.row())))
-                : new Verdict.Wrong("the cursor is not URL-safe");
+                ? new Comparison.Right(page.after(new Query.Cursor(text, last.block(), last.row())))
+                : new Comparison.Wrong("the cursor is not URL-safe");
     }
 
     /** The first thing that the expected value has and the actual one lacks. An empty string stands for any. */

@@ -22,13 +22,13 @@ public record Attempt(
         long receivedMicros,
         boolean last,
         Reply reply,
-        Verdict verdict,
+        Correctness verdict,
         String note)
         implements Entry {
     public static final int NO_CHAIN = 0;
 
     /** How an answer compares with the independent model of the ledger. */
-    public enum Verdict {
+    public enum Correctness {
         UNCHECKED,
         RIGHT,
         WRONG

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * The wording is the format, so another form must have other words. Like a {@link RecordClock}, the replica reads the
  * wall clock once, when it starts.
  */
-public record Holding(String replica, BlockName block, long sinceMicros) {
+public record Holding(String replica, ReportedBlock block, long sinceMicros) {
     public static final String LOG_SUFFIX = ".log";
 
     private static final Pattern LINE =
@@ -35,7 +35,7 @@ public record Holding(String replica, BlockName block, long sinceMicros) {
                     .filter(Matcher::find)
                     .map(line -> new Holding(
                             line.group(1),
-                            BlockName.parse(line.group(2)),
+                            ReportedBlock.parse(line.group(2)),
                             ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(line.group(3)))))
                     .toList();
         } catch (DateTimeException e) {

@@ -9,8 +9,9 @@ import tipfleet.protocol.ledger.Hash;
  *
  * @param staged whether it was posted with {@code head=false}
  */
-public record Publication(BlockName block, Hash parent, Stage stage, boolean staged, long atMicros) implements Entry {
-    public Publication(BlockName block, Hash parent, Stage stage, long atMicros) {
+public record Publication(ReportedBlock block, Hash parent, Stage stage, boolean staged, long atMicros)
+        implements Entry {
+    public Publication(ReportedBlock block, Hash parent, Stage stage, long atMicros) {
         this(block, parent, stage, false, atMicros);
     }
 

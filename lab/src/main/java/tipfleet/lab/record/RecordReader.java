@@ -13,14 +13,14 @@ import tipfleet.protocol.ledger.Hash;
 
 /** Reads one file of a record, in the order in which it was written. */
 public final class RecordReader implements AutoCloseable {
-    private static final List<Attempt.Verdict> VERDICTS =
-            List.of(Attempt.Verdict.UNCHECKED, Attempt.Verdict.RIGHT, Attempt.Verdict.WRONG);
+    private static final List<Attempt.Correctness> VERDICTS =
+            List.of(Attempt.Correctness.UNCHECKED, Attempt.Correctness.RIGHT, Attempt.Correctness.WRONG);
 
     private final Path file;
     private final DataInputStream in;
     private final Source source;
     private final List<String> names = new ArrayList<>();
-    private final List<BlockName> blocks = new ArrayList<>();
+    private final List<ReportedBlock> blocks = new ArrayList<>();
     private boolean cutShort;
 
     public RecordReader(Path file) throws IOException {
@@ -65,7 +65,7 @@ public final class RecordReader implements AutoCloseable {
             for (int tag = in.read(); tag >= 0; tag = in.read()) {
                 switch (tag) {
                     case RecordFormat.NAME -> names.add(in.readUTF());
-                    case RecordFormat.BLOCK -> blocks.add(new BlockName(in.readLong(), readHash()));
+                    case RecordFormat.BLOCK -> blocks.add(new ReportedBlock(in.readLong(), readHash()));
                     case RecordFormat.PUBLICATION -> {
                         return readPublication();
                     }
@@ -82,7 +82,7 @@ public final class RecordReader implements AutoCloseable {
     }
 
     private Publication readPublication() throws IOException {
-        BlockName block = pick(blocks, in.readInt());
+        ReportedBlock block = pick(blocks, in.readInt());
         Hash parent = readHash();
         int bits = in.readByte();
         Publication.Stage stage =
@@ -98,7 +98,7 @@ public final class RecordReader implements AutoCloseable {
         long due = sent - in.readInt();
         long received = sent + in.readInt();
         boolean last = in.readBoolean();
-        Attempt.Verdict verdict = pick(VERDICTS, in.readByte());
+        Attempt.Correctness verdict = pick(VERDICTS, in.readByte());
         String note = in.readUTF();
         return new Attempt(replica, query, chain, due, sent, received, last, readReply(), verdict, note);
     }

@@ -17,7 +17,7 @@ public final class RecordWriter implements AutoCloseable {
 
     private final DataOutputStream out;
     private final Map<String, Integer> names = new HashMap<>();
-    private final Map<BlockName, Integer> blocks = new HashMap<>();
+    private final Map<ReportedBlock, Integer> blocks = new HashMap<>();
 
     private RecordWriter(DataOutputStream out) {
         this.out = out;
@@ -49,7 +49,7 @@ public final class RecordWriter implements AutoCloseable {
 
     /** Notes that the block has reached this stage now. */
     public void published(BlockHeader header, Publication.Stage stage, boolean staged) {
-        var block = new BlockName(header.height(), header.hash());
+        var block = new ReportedBlock(header.height(), header.hash());
         write(new Publication(block, header.parent(), stage, staged, RecordClock.nowMicros()));
     }
 
@@ -136,7 +136,7 @@ public final class RecordWriter implements AutoCloseable {
         return names.size() - 1;
     }
 
-    private int numberOf(BlockName block) throws IOException {
+    private int numberOf(ReportedBlock block) throws IOException {
         Integer known = blocks.get(block);
         if (known != null) {
             return known;

@@ -78,12 +78,12 @@ public final class Replies {
         if (blockHeader == null || epochHeader == null) {
             return new Reply.Malformed(status, "Ledger-Block or Ledger-Epoch is missing");
         }
-        BlockName block = BlockName.parse(blockHeader);
+        ReportedBlock block = ReportedBlock.parse(blockHeader);
         return new Reply.Answer(status, block, Long.parseLong(epochHeader), Fingerprint.of(body, length));
     }
 
     /** Reads no further than the {@code block} member, since this runs for every answer. */
-    private static @Nullable BlockName blockInBody(byte[] body, int length) {
+    private static @Nullable ReportedBlock blockInBody(byte[] body, int length) {
         try (JsonParser parser = JSON.createParser(body, 0, length)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 return null;
@@ -98,7 +98,7 @@ public final class Replies {
         }
     }
 
-    private static @Nullable BlockName blockName(JsonParser parser) {
+    private static @Nullable ReportedBlock blockName(JsonParser parser) {
         Long height = null;
         Hash hash = null;
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
@@ -109,7 +109,7 @@ public final class Replies {
                 default -> parser.skipChildren();
             }
         }
-        return height == null || hash == null ? null : new BlockName(height, hash);
+        return height == null || hash == null ? null : new ReportedBlock(height, hash);
     }
 
     private static Reply refusal(Function<String, @Nullable String> header, JsonNode body) {

@@ -3,7 +3,7 @@ package tipfleet.lab.record;
 /** What came back from one attempt. {@link Replies} makes one from an HTTP response. */
 public sealed interface Reply {
     /** A response that names its block, in the headers and the body alike. */
-    record Answer(int status, BlockName block, long epoch, long bodyFingerprint) implements Reply {}
+    record Answer(int status, ReportedBlock block, long epoch, long bodyFingerprint) implements Reply {}
 
     /** A retryable refusal in the API's form. */
     record Refusal(String code) implements Reply {}

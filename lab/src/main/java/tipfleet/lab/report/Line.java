@@ -13,7 +13,7 @@ public sealed interface Line {
     record Start(long second) implements Line {}
 
     /**
-     * One client's {@link Tally} of one second.
+     * One client's {@link IntervalStats} of one second.
      *
      * @param waits an HdrHistogram of microseconds, compressed, in Base64
      * @param busySlots a bit for each 10 ms in which a right answer came, in Base64

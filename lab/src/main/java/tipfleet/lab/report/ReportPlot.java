@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
 public final class ReportPlot {
     private ReportPlot() {}
 
-    public static String of(Report report) {
+    public static String of(LoadReport report) {
         List<Panel> panels = List.of(
                 new Panel("Wait, ms (failures at the top edge)", LOGARITHMIC)
                         .with(
@@ -35,9 +35,9 @@ public final class ReportPlot {
                         .with("block", DOTS, lags(report, false))
                         .with("fork block", DOTS, lags(report, true)),
                 new Panel("Replicas serving, %", LINEAR)
-                        .with("serving", LINE, eachSecond(report, Report.Point::servingPercent)));
+                        .with("serving", LINE, eachSecond(report, LoadReport.Point::servingPercent)));
         List<TimeRange> parts =
-                report.parts().stream().map(Report.Summary::range).toList();
+                report.parts().stream().map(LoadReport.Summary::range).toList();
         var svg = new StringBuilder("<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 " + Panel.WIDTH + " "
                 + Panel.HEIGHT * panels.size() + "' font-family='sans-serif' font-size='12'>\n"
                 + "<rect width='100%' height='100%' fill='#fff'/>\n");
@@ -48,17 +48,17 @@ public final class ReportPlot {
         return svg.append("</svg>\n").toString();
     }
 
-    private static List<Panel.Value> eachSecond(Report report, ToDoubleFunction<Report.Point> amount) {
+    private static List<Panel.Value> eachSecond(LoadReport report, ToDoubleFunction<LoadReport.Point> amount) {
         return report.seconds().stream()
                 .map(point -> new Panel.Value(point.second() + 0.5, amount.applyAsDouble(point)))
                 .toList();
     }
 
-    private static List<Panel.Value> counts(Report report, Count count) {
+    private static List<Panel.Value> counts(LoadReport report, Count count) {
         return eachSecond(report, point -> point.counts().getOrDefault(count, 0L));
     }
 
-    private static List<Panel.Value> lags(Report report, boolean fork) {
+    private static List<Panel.Value> lags(LoadReport report, boolean fork) {
         return report.tipLags().stream()
                 .filter(lag -> lag.fork() == fork)
                 .map(lag -> new Panel.Value(lag.acceptedMicros() / 1e6 - report.startSecond(), lag.millis()))

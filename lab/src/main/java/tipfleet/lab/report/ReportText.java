@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 public final class ReportText {
     private ReportText() {}
 
-    public static String of(Report report) {
+    public static String of(LoadReport report) {
         var text = new StringBuilder();
         Stream.concat(Stream.of(report.whole()), report.parts().stream()).forEach(part -> text.append(of(part)));
         text.append(format(
@@ -19,7 +19,7 @@ public final class ReportText {
     }
 
     /** One line of progress. */
-    public static String progress(String when, Tally tally, int seconds) {
+    public static String progress(String when, IntervalStats tally, int seconds) {
         return format(
                         "%9s  %,9d answers/s  p50 %9s  p99 %9s  p99.9 %9s  serving %3.0f%%  %s",
                         when,
@@ -43,8 +43,8 @@ public final class ReportText {
         return format(millis < 100 ? "%.2f ms" : "%.0f ms", millis);
     }
 
-    private static String of(Report.Summary part) {
-        Report.Waits waits = part.waitMillis();
+    private static String of(LoadReport.Summary part) {
+        LoadReport.Waits waits = part.waitMillis();
         return format(
                 """
                 %s (%d-%d s)
@@ -83,7 +83,7 @@ public final class ReportText {
                 part.lowestServingPercent());
     }
 
-    private static String lags(Report.Lags lags) {
+    private static String lags(LoadReport.Lags lags) {
         if (lags.blocks() == 0) {
             return "no such block in a publisher's results";
         }

@@ -12,9 +12,9 @@ import tipfleet.runtime.os.SetupException;
 
 /** The lines of any number of load clients and publishers, merged by the second. Any thread may add to it. */
 public final class Results {
-    private final NavigableMap<Long, Tally> seconds = new TreeMap<>();
+    private final NavigableMap<Long, IntervalStats> seconds = new TreeMap<>();
     private final NavigableMap<Integer, Line.Accepted> blocks = new TreeMap<>();
-    private final Tally warmUps = new Tally(0);
+    private final IntervalStats warmUps = new IntervalStats(0);
     private int clients;
 
     /** Reads files, and the result files anywhere under folders. One that is named twice counts once. */
@@ -49,9 +49,10 @@ public final class Results {
                         startSecond = second;
                         clients++;
                     }
-                    case Line.Second second when second.second() < startSecond -> warmUps.add(Tally.of(second));
+                    case Line.Second second when second.second() < startSecond -> warmUps.add(IntervalStats.of(second));
                     case Line.Second second ->
-                        seconds.computeIfAbsent(second.second(), Tally::new).add(Tally.of(second));
+                        seconds.computeIfAbsent(second.second(), IntervalStats::new)
+                                .add(IntervalStats.of(second));
                     case Line.Accepted block -> blocks.putIfAbsent(block.sequence(), block);
                 }
             }
@@ -63,18 +64,19 @@ public final class Results {
     }
 
     /** Reports on the whole run, and on each of the named parts of it. */
-    public synchronized Report report(List<TimeRange> parts) {
+    public synchronized LoadReport report(List<TimeRange> parts) {
         if (seconds.isEmpty()) {
             throw new SetupException("the results hold no second of load after a warm-up");
         }
         long origin = seconds.firstKey();
-        var everything = new Tally(origin);
+        var everything = new IntervalStats(origin);
         everything.add(warmUps);
         seconds.values().forEach(everything::add);
-        List<TipLag> lags = TipLag.of(blocks, everything.tips(), (seconds.lastKey() + 1) * Tally.MICROS_PER_SECOND);
+        List<TipLag> lags =
+                TipLag.of(blocks, everything.tips(), (seconds.lastKey() + 1) * IntervalStats.MICROS_PER_SECOND);
         var run = new Timeline(origin, seconds, lags);
         var whole = new TimeRange("whole run", 0, run.length());
-        return new Report(
+        return new LoadReport(
                 origin,
                 clients,
                 everything.get(Count.WRONG),

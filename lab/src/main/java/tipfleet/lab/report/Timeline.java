@@ -10,10 +10,10 @@ final class Timeline {
     private static final int WINDOW_SECONDS = 10;
 
     private final long origin;
-    private final NavigableMap<Long, Tally> seconds;
+    private final NavigableMap<Long, IntervalStats> seconds;
     private final List<TipLag> lags;
 
-    Timeline(long origin, NavigableMap<Long, Tally> seconds, List<TipLag> lags) {
+    Timeline(long origin, NavigableMap<Long, IntervalStats> seconds, List<TipLag> lags) {
         this.origin = origin;
         this.seconds = seconds;
         this.lags = lags;
@@ -23,13 +23,13 @@ final class Timeline {
         return seconds.lastKey() - origin + 1;
     }
 
-    Report.Summary summarize(TimeRange asked) {
+    LoadReport.Summary summarize(TimeRange asked) {
         if (asked.from() >= length()) {
             throw new SetupException("the range '" + asked.name() + "' begins after the run's " + length() + " s");
         }
         var range = new TimeRange(asked.name(), asked.from(), Math.min(asked.to(), length()));
-        Tally total = sum(range.from(), range.to());
-        return new Report.Summary(
+        IntervalStats total = sum(range.from(), range.to());
+        return new LoadReport.Summary(
                 range,
                 (double) total.get(Count.ANSWERED) / (range.to() - range.from()),
                 total.counts(),
@@ -41,50 +41,50 @@ final class Timeline {
                 lags(range, true),
                 total.servingPercent(),
                 between(range.from(), range.to()).stream()
-                        .mapToDouble(Tally::servingPercent)
+                        .mapToDouble(IntervalStats::servingPercent)
                         .min()
                         .orElse(0));
     }
 
-    List<Report.Point> points() {
+    List<LoadReport.Point> points() {
         return seconds.values().stream()
                 .map(each ->
-                        new Report.Point(each.second() - origin, each.counts(), waits(each), each.servingPercent()))
+                        new LoadReport.Point(each.second() - origin, each.counts(), waits(each), each.servingPercent()))
                 .toList();
     }
 
     List<TipLag> lagsIn(TimeRange range) {
         return lags.stream()
                 .filter(lag -> {
-                    long second = lag.acceptedMicros() / Tally.MICROS_PER_SECOND - origin;
+                    long second = lag.acceptedMicros() / IntervalStats.MICROS_PER_SECOND - origin;
                     return second >= range.from() && second < range.to();
                 })
                 .toList();
     }
 
-    private Collection<Tally> between(long from, long to) {
+    private Collection<IntervalStats> between(long from, long to) {
         return seconds.subMap(origin + from, origin + to).values();
     }
 
-    private Tally sum(long from, long to) {
-        var total = new Tally(origin + from);
+    private IntervalStats sum(long from, long to) {
+        var total = new IntervalStats(origin + from);
         between(from, to).forEach(total::add);
         return total;
     }
 
-    private static Report.Waits waits(Tally tally) {
-        return new Report.Waits(
+    private static LoadReport.Waits waits(IntervalStats tally) {
+        return new LoadReport.Waits(
                 tally.waitMillis(50), tally.waitMillis(99), tally.waitMillis(99.9), tally.waitMillis(100));
     }
 
     /** Windows begin at every second, so that none can hide a bad spell by splitting it. */
-    private Report.Window worstWindow(TimeRange range, double percentile) {
-        var worst = new Report.Window(0, range.from());
+    private LoadReport.Window worstWindow(TimeRange range, double percentile) {
+        var worst = new LoadReport.Window(0, range.from());
         for (long from = range.from(); from <= Math.max(range.from(), range.to() - WINDOW_SECONDS); from++) {
             double millis =
                     sum(from, Math.min(from + WINDOW_SECONDS, range.to())).waitMillis(percentile);
             if (millis > worst.millis()) {
-                worst = new Report.Window(millis, from);
+                worst = new LoadReport.Window(millis, from);
             }
         }
         return worst;
@@ -95,22 +95,23 @@ final class Timeline {
         long longest = 0;
         long idle = 0;
         for (long second = range.from(); second < range.to(); second++) {
-            Tally tally = seconds.get(origin + second);
-            for (int slot = 0; slot < Tally.SLOTS_PER_SECOND; slot++) {
+            IntervalStats tally = seconds.get(origin + second);
+            for (int slot = 0; slot < IntervalStats.SLOTS_PER_SECOND; slot++) {
                 idle = tally == null || tally.wasBusy(slot) ? 0 : idle + 1;
                 longest = Math.max(longest, idle);
             }
         }
-        return longest * 1000 / Tally.SLOTS_PER_SECOND;
+        return longest * 1000 / IntervalStats.SLOTS_PER_SECOND;
     }
 
-    private Report.Lags lags(TimeRange range, boolean fork) {
+    private LoadReport.Lags lags(TimeRange range, boolean fork) {
         double[] sorted = lagsIn(range).stream()
                 .filter(lag -> lag.fork() == fork)
                 .mapToDouble(TipLag::millis)
                 .sorted()
                 .toArray();
-        return new Report.Lags(sorted.length, percentile(sorted, 50), percentile(sorted, 99), percentile(sorted, 100));
+        return new LoadReport.Lags(
+                sorted.length, percentile(sorted, 50), percentile(sorted, 99), percentile(sorted, 100));
     }
 
     private static double percentile(double[] sorted, int percentile) {

@@ -15,7 +15,7 @@ import tipfleet.protocol.ledger.Hash;
  */
 public record TipLag(long acceptedMicros, boolean fork, double millis) {
     /** A block accepted this close to the end of the run may be on its way still. */
-    private static final long UNDECIDED_MICROS = 5L * Tally.MICROS_PER_SECOND;
+    private static final long UNDECIDED_MICROS = 5L * IntervalStats.MICROS_PER_SECOND;
 
     /** Leaves out the blocks that a fork overtook, for which no answer is owed. */
     static List<TipLag> of(NavigableMap<Integer, Line.Accepted> blocks, List<Line.Sighting> sightings, long endMicros) {

@@ -60,7 +60,7 @@ class FeedCutsIT {
             Sandbox sandbox = Sandbox.enter();
             FleetSettings settings =
                     new FleetSettings(Path.of(arguments[0]), 8, 3, 7000).with(Role.REPLICA, "--warm-up", "0s");
-            try (Testbed testbed = new Testbed(sandbox, settings, Schedule.parse("partition feed for 1s"))) {
+            try (Testbed testbed = new Testbed(sandbox, settings, FaultSchedule.parse("partition feed for 1s"))) {
                 testbed.startAll();
                 new Inside(sandbox, testbed).run();
             }

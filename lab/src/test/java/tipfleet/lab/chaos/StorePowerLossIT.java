@@ -30,7 +30,7 @@ class StorePowerLossIT {
         private Inside() {}
 
         public static void main(String[] arguments) throws Exception {
-            Volumes volumes = new Volumes(Sandbox.enter(), Schedule.parse("power-loss all for 0s"));
+            Volumes volumes = new Volumes(Sandbox.enter(), FaultSchedule.parse("power-loss all for 0s"));
             Mutant neverSyncs = new Mutant(List.of(new Edit("runtime.os.DurableFiles", "channel.force(true);", "")));
             System.out.println("as it is: " + outcome(volumes, Path.of(arguments[0], "honest"), new FilledStore()));
             System.out.println("holding before fsync: "

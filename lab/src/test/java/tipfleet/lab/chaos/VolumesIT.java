@@ -57,7 +57,7 @@ class VolumesIT {
 
         public static void main(String[] arguments) throws Exception {
             Path data = Path.of(arguments[1]);
-            Volumes volumes = new Volumes(Sandbox.enter(), Schedule.parse(arguments[0] + " all for 0s"));
+            Volumes volumes = new Volumes(Sandbox.enter(), FaultSchedule.parse(arguments[0] + " all for 0s"));
             volumes.mount(data);
             byte[] content = new byte[10_000];
             if (arguments[0].equals("power-loss")) {

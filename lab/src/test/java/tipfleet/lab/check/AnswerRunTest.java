@@ -15,7 +15,7 @@ import net.jqwik.api.constraints.LongRange;
 class AnswerRunTest {
     @Property(tries = 5000, seed = "1")
     void runsTellExactlyWhetherAnyAnswerLiesInsideAPeriod(
-            @ForAll("answers") List<Exchange> answers,
+            @ForAll("answers") List<Witness> answers,
             @ForAll @LongRange(max = 6000) long startMillis,
             @ForAll @LongRange(min = 501, max = 2000) long lengthMillis) {
         Period period = new Period(startMillis * MILLISECOND, (startMillis + lengthMillis) * MILLISECOND);
@@ -27,11 +27,11 @@ class AnswerRunTest {
     }
 
     @Provide
-    Arbitrary<List<Exchange>> answers() {
+    Arbitrary<List<Witness>> answers() {
         return Combinators.combine(
                         Arbitraries.longs().between(0, 6000),
                         Arbitraries.longs().between(0, 1200))
-                .as((sent, took) -> new Exchange("replica", sent * MILLISECOND, (sent + took) * MILLISECOND))
+                .as((sent, took) -> new Witness("replica", sent * MILLISECOND, (sent + took) * MILLISECOND))
                 .list()
                 .ofMaxSize(40);
     }

@@ -7,14 +7,14 @@ import static tipfleet.lab.check.ImaginedRun.REFUSED;
 import static tipfleet.lab.check.ImaginedRun.answerFrom;
 import static tipfleet.lab.check.ImaginedRun.between;
 import static tipfleet.lab.check.ImaginedRun.rightAnswer;
+import static tipfleet.lab.check.PromiseResult.Promise.P1;
+import static tipfleet.lab.check.PromiseResult.Promise.P2;
+import static tipfleet.lab.check.PromiseResult.Promise.P3;
+import static tipfleet.lab.check.PromiseResult.Promise.P4;
+import static tipfleet.lab.check.PromiseResult.Promise.P5;
+import static tipfleet.lab.check.PromiseResult.Promise.SERVICE;
 import static tipfleet.lab.check.Times.MILLISECOND;
 import static tipfleet.lab.check.Times.SECOND;
-import static tipfleet.lab.check.Verdict.Promise.P1;
-import static tipfleet.lab.check.Verdict.Promise.P2;
-import static tipfleet.lab.check.Verdict.Promise.P3;
-import static tipfleet.lab.check.Verdict.Promise.P4;
-import static tipfleet.lab.check.Verdict.Promise.P5;
-import static tipfleet.lab.check.Verdict.Promise.SERVICE;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,9 +24,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.record.Attempt;
-import tipfleet.lab.record.BlockName;
 import tipfleet.lab.record.FaultLogParser;
 import tipfleet.lab.record.Reply;
+import tipfleet.lab.record.ReportedBlock;
 import tipfleet.protocol.ledger.Hash;
 
 /** Each planted bug breaks the promise that it should and no other; its nearest lawful neighbour breaks none. */
@@ -46,16 +46,16 @@ class CheckerTest {
 
     @Test
     void aQuietRunKeepsWhatItTestsAndClaimsNoMore() throws IOException {
-        Report report = run.check((_, second) -> rightAnswer(second));
+        CheckReport report = run.check((_, second) -> rightAnswer(second));
 
-        assertThat(report.with(Verdict.Status.KEPT)).containsExactly(P1, P2, SERVICE);
-        assertThat(report.with(Verdict.Status.UNTESTED)).containsExactly(P3, P4, P5);
+        assertThat(report.with(PromiseResult.Status.KEPT)).containsExactly(P1, P2, SERVICE);
+        assertThat(report.with(PromiseResult.Status.UNTESTED)).containsExactly(P3, P4, P5);
         assertThat(report.toString()).contains("240 tips with 1 branch switches");
     }
 
     @Test
     void oneDifferentBodyBreaksP1() throws IOException {
-        Report report = run.check((_, second) -> {
+        CheckReport report = run.check((_, second) -> {
             Reply.Answer right = rightAnswer(second);
             return second == 20 ? new Reply.Answer(200, right.block(), right.epoch(), -1) : right;
         });
@@ -65,7 +65,7 @@ class CheckerTest {
 
     @Test
     void bodiesThatDifferOnlyBetweenHostsBreakP1() throws IOException {
-        Report report = run.check((_, second) -> {
+        CheckReport report = run.check((_, second) -> {
             Reply.Answer right = rightAnswer(second);
             return new Reply.Answer(200, right.block(), right.epoch(), Math.round(second * 100) % 2);
         });
@@ -75,35 +75,35 @@ class CheckerTest {
 
     @Test
     void anAnswerThatAllReplicasGetWrongBreaksP1() throws IOException {
-        run.adjusting(a -> changed(a, a.chain(), a.receivedMicros(), a.last(), Attempt.Verdict.WRONG));
+        run.adjusting(a -> changed(a, a.chain(), a.receivedMicros(), a.last(), Attempt.Correctness.WRONG));
 
         assertBroken(run.check((_, second) -> rightAnswer(second)), "the model disagrees", P1);
     }
 
     @Test
     void aBlockThatNobodyPublishedBreaksP1() throws IOException {
-        Reply invented = new Reply.Answer(200, new BlockName(9, new Hash(9, 9, 9, 9)), 1000, 0);
+        Reply invented = new Reply.Answer(200, new ReportedBlock(9, new Hash(9, 9, 9, 9)), 1000, 0);
 
         assertBroken(run.check((_, s) -> s == 59.99 ? invented : rightAnswer(s)), "never published", P1);
     }
 
     @Test
     void aCachedTipBreaksP2() throws IOException {
-        Report report = run.check((replica, second) -> rightAnswer(replica == 3 ? second - 0.04 : second));
+        CheckReport report = run.check((replica, second) -> rightAnswer(replica == 3 ? second - 0.04 : second));
 
         assertBroken(report, "back to an ancestor", P2);
     }
 
     @Test
     void aStepBackToTheCommonAncestorBreaksP2() throws IOException {
-        Report report = run.check((_, s) -> between(s, 10.25, 10.35) ? answerFrom(FORK_PARENT) : rightAnswer(s));
+        CheckReport report = run.check((_, s) -> between(s, 10.25, 10.35) ? answerFrom(FORK_PARENT) : rightAnswer(s));
 
         assertBroken(report, "back to an ancestor", P2);
     }
 
     @Test
     void anAnswerFromTheHigherAbandonedBranchBreaksP2() throws IOException {
-        Report report = run.check((_, s) -> s == 10.5 ? answerFrom(FORK - 1) : rightAnswer(s));
+        CheckReport report = run.check((_, s) -> s == 10.5 ? answerFrom(FORK - 1) : rightAnswer(s));
 
         assertBroken(report, "back to an old branch", P2);
     }
@@ -115,7 +115,8 @@ class CheckerTest {
 
     @Test
     void crossingAWholeBranchInOneStepKeepsP2() throws IOException {
-        Report report = run.staging(2).check((_, s) -> between(s, 10.3, 10.9) ? answerFrom(FORK - 1) : rightAnswer(s));
+        CheckReport report =
+                run.staging(2).check((_, s) -> between(s, 10.3, 10.9) ? answerFrom(FORK - 1) : rightAnswer(s));
 
         assertKept(report, P2);
     }
@@ -131,7 +132,7 @@ class CheckerTest {
     void aChainOfReadsCatchesAStepBackWhateverTheClocksSay() throws IOException {
         run.adjusting(a -> changed(a, 1, a.sentMicros() + SECOND, a.last(), a.verdict()));
 
-        Report report = run.check((replica, second) -> rightAnswer(replica == 3 ? second - 0.1 : second));
+        CheckReport report = run.check((replica, second) -> rightAnswer(replica == 3 ? second - 0.1 : second));
 
         assertBroken(report, "a chain of reads got", P2);
     }
@@ -182,7 +183,7 @@ class CheckerTest {
 
     @Test
     void aTipHeldForUnderThreeSecondsKeepsP4() throws IOException {
-        Report report = deadReplicaHoldingTipFor(2.9);
+        CheckReport report = deadReplicaHoldingTipFor(2.9);
 
         assertKept(report, P4);
         assertThat(report.toString()).contains("kill replica-1: let go after 2.90 s");
@@ -204,7 +205,7 @@ class CheckerTest {
     void aTipThatMovesButDoesNotCatchUpBreaksP4() throws IOException {
         run.at(20, "kill replica-1");
 
-        Report report = run.check((replica, s) -> replica == 1 && s >= 20
+        CheckReport report = run.check((replica, s) -> replica == 1 && s >= 20
                 ? Reply.None.CONNECTION_FAILED
                 : rightAnswer(between(s, 20, 30) ? 20 + (s - 20) / 2 : s));
 
@@ -282,7 +283,7 @@ class CheckerTest {
     void aReplicaThatNeverReturnsFails() throws IOException {
         run.at(20, "kill replica-1").at(22, "heal replica-1");
 
-        Report report = run.check((replica, s) -> replica == 1 && s >= 20 ? REFUSED : rightAnswer(s));
+        CheckReport report = run.check((replica, s) -> replica == 1 && s >= 20 ? REFUSED : rightAnswer(s));
 
         assertBroken(report, "replica-1 did not answer", SERVICE);
     }
@@ -298,7 +299,7 @@ class CheckerTest {
     @Test
     void summariesFromEachHostGiveTheSameReportAsTheRecords() throws IOException {
         run.at(20, "partition replica-1").at(30, "heal replica-1");
-        Report direct = run.check((replica, second) -> rightAnswer(replica == 3 ? second - 0.04 : second));
+        CheckReport direct = run.check((replica, second) -> rightAnswer(replica == 3 ? second - 0.04 : second));
 
         Path fetched = Files.createDirectory(directory.resolve("fetched"));
         for (String host : List.of("a", "b")) {
@@ -306,9 +307,9 @@ class CheckerTest {
                     .write(fetched.resolve(host + Summaries.SUFFIX));
         }
 
-        assertThat(new Report(Summaries.read(List.of(fetched)), FaultLogParser.parse(run.faultLog())))
+        assertThat(new CheckReport(Summaries.read(List.of(fetched)), FaultLogParser.parse(run.faultLog())))
                 .hasToString(direct.toString());
-        assertThat(direct.with(Verdict.Status.BROKEN)).containsExactly(P2, P3);
+        assertThat(direct.with(PromiseResult.Status.BROKEN)).containsExactly(P2, P3);
     }
 
     @Test
@@ -322,26 +323,26 @@ class CheckerTest {
         assertThat(page).content().contains("pause replica-1", "&lt;script&gt;").doesNotContain("<script>");
     }
 
-    private Report cutOffAnsweringFor(double seconds) throws IOException {
+    private CheckReport cutOffAnsweringFor(double seconds) throws IOException {
         return run.at(20, "deaf replica-1")
                 .at(30, "heal replica-1")
                 .check((replica, s) -> replica == 1 && between(s, 20 + seconds, 30) ? REFUSED : rightAnswer(s));
     }
 
-    private static Report hanging(ImaginedRun run) throws IOException {
+    private static CheckReport hanging(ImaginedRun run) throws IOException {
         return run.at(30, "heal replica-1")
                 .adjusting(a -> a.last() ? a : changed(a, a.chain(), a.sentMicros() + 3 * SECOND, false, a.verdict()))
                 .check((replica, s) -> replica == 1 && between(s, 20, 30) ? Reply.None.TIMED_OUT : rightAnswer(s));
     }
 
-    private Report deadReplicaHoldingTipFor(double seconds) throws IOException {
+    private CheckReport deadReplicaHoldingTipFor(double seconds) throws IOException {
         return run.at(20, "kill replica-1")
                 .check((replica, s) -> replica == 1 && s >= 20
                         ? Reply.None.CONNECTION_FAILED
                         : rightAnswer(between(s, 20, 20 + seconds) ? 20 : s));
     }
 
-    private Report powerLossComingBackAt(double tipOfSecond) throws IOException {
+    private CheckReport powerLossComingBackAt(double tipOfSecond) throws IOException {
         return run.at(20, "power-loss " + EVERYONE)
                 .at(25, "heal " + EVERYONE)
                 .check((_, s) -> between(s, 20, 28)
@@ -349,18 +350,20 @@ class CheckerTest {
                         : rightAnswer(between(s, 28, 29) ? tipOfSecond : s));
     }
 
-    private static Attempt changed(Attempt a, int chain, long received, boolean last, Attempt.Verdict verdict) {
+    private static Attempt changed(Attempt a, int chain, long received, boolean last, Attempt.Correctness verdict) {
         return new Attempt(
                 a.replica(), a.query(), chain, a.dueMicros(), a.sentMicros(), received, last, a.reply(), verdict, "");
     }
 
-    private static void assertBroken(Report report, String evidence, Verdict.Promise... promises) {
-        assertThat(report.with(Verdict.Status.BROKEN)).as(report.toString()).containsExactly(promises);
+    private static void assertBroken(CheckReport report, String evidence, PromiseResult.Promise... promises) {
+        assertThat(report.with(PromiseResult.Status.BROKEN))
+                .as(report.toString())
+                .containsExactly(promises);
         assertThat(report.toString()).contains(evidence);
     }
 
-    private static void assertKept(Report report, Verdict.Promise promise) {
+    private static void assertKept(CheckReport report, PromiseResult.Promise promise) {
         assertThat(report.anyBroken()).as(report.toString()).isFalse();
-        assertThat(report.with(Verdict.Status.KEPT)).contains(promise);
+        assertThat(report.with(PromiseResult.Status.KEPT)).contains(promise);
     }
 }

@@ -3,7 +3,7 @@ package tipfleet.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.lab.check.ImaginedRun.between;
 import static tipfleet.lab.check.ImaginedRun.rightAnswer;
-import static tipfleet.lab.check.Verdict.Promise.P4;
+import static tipfleet.lab.check.PromiseResult.Promise.P4;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,7 +75,7 @@ class HeldBlocksTest {
 
     @Test
     void aTipThatIsLetGoMustAlsoCatchUp() throws IOException {
-        Report report = killed().withLogs(QUICK)
+        CheckReport report = killed().withLogs(QUICK)
                 .check((replica, s) -> replica == 1 && s >= 20
                         ? Reply.None.CONNECTION_FAILED
                         : rightAnswer(between(s, 20, 27) ? Math.max(20, s - 1.5) : s));
@@ -95,7 +95,7 @@ class HeldBlocksTest {
     void aForkDoesNotRestartTheClock() throws IOException {
         ImaginedRun run = run().at(8, "stall replica-1").withLogs(QUICK);
 
-        Report report = run.check((_, s) -> rightAnswer(between(s, 8, 12) ? 8 : s));
+        CheckReport report = run.check((_, s) -> rightAnswer(between(s, 8, 12) ? 8 : s));
 
         assertBroken(report, "stall replica-1: the tip was held");
     }
@@ -115,9 +115,10 @@ class HeldBlocksTest {
     @Test
     void aDeadFeedExcusesReplicasWithoutLogsUntilAnotherHoldsTheBlock() throws IOException {
         assertThat(feedDownAndTipHeldUntil(28.2, 28.1).anyBroken()).isFalse();
-        assertThat(feedDownAndTipHeldUntil(38, 28.1).with(Verdict.Status.BROKEN))
+        assertThat(feedDownAndTipHeldUntil(38, 28.1).with(PromiseResult.Status.BROKEN))
                 .containsExactly(P4);
-        assertThat(feedDownAndTipHeldUntil(28.2, 0).with(Verdict.Status.BROKEN)).containsExactly(P4);
+        assertThat(feedDownAndTipHeldUntil(28.2, 0).with(PromiseResult.Status.BROKEN))
+                .containsExactly(P4);
     }
 
     @Test
@@ -159,12 +160,12 @@ class HeldBlocksTest {
     @Test
     void aSummaryCarriesTheLogs() throws IOException {
         ImaginedRun run = killed().withLogs(slowUntil(25.5, 0, 2, 3));
-        Report direct = heldUntil(25.7, run);
+        CheckReport direct = heldUntil(25.7, run);
 
         Path summary = Files.createDirectory(directory.resolve("fetched")).resolve("all" + Summaries.SUFFIX);
         Summaries.read(List.of(directory)).write(summary);
 
-        assertThat(new Report(Summaries.read(List.of(summary)), FaultLogParser.parse(run.faultLog())))
+        assertThat(new CheckReport(Summaries.read(List.of(summary)), FaultLogParser.parse(run.faultLog())))
                 .hasToString(direct.toString());
     }
 
@@ -192,7 +193,7 @@ class HeldBlocksTest {
         return steppedAndRestarted().at(second, "clock-right " + STEPPED);
     }
 
-    private Report feedDownAndTipHeldUntil(double second, double oneHoldsAt) throws IOException {
+    private CheckReport feedDownAndTipHeldUntil(double second, double oneHoldsAt) throws IOException {
         return run().at(20, "kill feed-0")
                 .at(28, "heal feed-0")
                 .at(28, "ready feed-0")
@@ -209,18 +210,20 @@ class HeldBlocksTest {
         return run().at(20, "kill replica-1");
     }
 
-    private static Report heldUntil(double second, ImaginedRun run) throws IOException {
+    private static CheckReport heldUntil(double second, ImaginedRun run) throws IOException {
         return run.check((replica, s) ->
                 replica == 1 && s >= 20 ? Reply.None.CONNECTION_FAILED : rightAnswer(between(s, 20, second) ? 20 : s));
     }
 
-    private static void assertBroken(Report report, String evidence) {
-        assertThat(report.with(Verdict.Status.BROKEN)).as(report.toString()).containsExactly(P4);
+    private static void assertBroken(CheckReport report, String evidence) {
+        assertThat(report.with(PromiseResult.Status.BROKEN))
+                .as(report.toString())
+                .containsExactly(P4);
         assertThat(report.toString()).contains(evidence);
     }
 
-    private static void assertKept(Report report) {
+    private static void assertKept(CheckReport report) {
         assertThat(report.anyBroken()).as(report.toString()).isFalse();
-        assertThat(report.with(Verdict.Status.KEPT)).contains(P4);
+        assertThat(report.with(PromiseResult.Status.KEPT)).contains(P4);
     }
 }

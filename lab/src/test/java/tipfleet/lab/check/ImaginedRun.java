@@ -12,11 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import tipfleet.lab.record.Attempt;
-import tipfleet.lab.record.BlockName;
 import tipfleet.lab.record.FaultLogParser;
 import tipfleet.lab.record.Publication;
 import tipfleet.lab.record.RecordWriter;
 import tipfleet.lab.record.Reply;
+import tipfleet.lab.record.ReportedBlock;
 import tipfleet.lab.record.Source;
 import tipfleet.protocol.ledger.Hash;
 
@@ -118,9 +118,9 @@ final class ImaginedRun {
         return this;
     }
 
-    Report check(Fleet fleet) throws IOException {
+    CheckReport check(Fleet fleet) throws IOException {
         write(fleet);
-        return new Report(Summaries.read(List.of(directory)), FaultLogParser.parse(faultLog()));
+        return new CheckReport(Summaries.read(List.of(directory)), FaultLogParser.parse(faultLog()));
     }
 
     String faultLog() {
@@ -162,7 +162,7 @@ final class ImaginedRun {
                         sent + MILLISECOND,
                         answered,
                         reply,
-                        answered ? Attempt.Verdict.RIGHT : Attempt.Verdict.UNCHECKED,
+                        answered ? Attempt.Correctness.RIGHT : Attempt.Correctness.UNCHECKED,
                         "");
                 (turn % 2 == 0 ? first : second).write(adjust.apply(attempt));
             }
@@ -193,8 +193,8 @@ final class ImaginedRun {
         return quiet.contains(block * INTERVAL) ? quiet.end() - MILLISECOND + block : block * INTERVAL;
     }
 
-    private static BlockName name(int block) {
+    private static ReportedBlock name(int block) {
         long height = block < FORK ? block : block - FORK + FORK_PARENT + 1;
-        return new BlockName(height, new Hash((long) block << 32, 0, 0, 1));
+        return new ReportedBlock(height, new Hash((long) block << 32, 0, 0, 1));
     }
 }

@@ -25,7 +25,7 @@ import tipfleet.lab.record.Entry;
 import tipfleet.lab.record.RecordReader;
 import tipfleet.lab.record.Reply;
 import tipfleet.lab.report.Count;
-import tipfleet.lab.report.Report;
+import tipfleet.lab.report.LoadReport;
 import tipfleet.lab.report.Results;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.runtime.os.SetupException;
@@ -35,8 +35,8 @@ class LoadRunTest {
     private static final int RATE = 300;
     private static final PlainLedger LEDGER =
             new PlainLedger(LedgerSettings.of(5, 6_000, Duration.ofSeconds(2)).withForkPercent(30), 40);
-    private static final Patience PATIENT =
-            new Patience(Duration.ofMillis(100), Duration.ofSeconds(20), Duration.ofSeconds(30));
+    private static final ClientDeadlines PATIENT =
+            new ClientDeadlines(Duration.ofMillis(100), Duration.ofSeconds(20), Duration.ofSeconds(30));
 
     private final FakeReplica first = new FakeReplica(LEDGER, 30);
     private final FakeReplica second = new FakeReplica(LEDGER, 30);
@@ -51,7 +51,7 @@ class LoadRunTest {
 
     @Test
     void honestReplicasGetTheScheduledRateAndNoComplaint() throws Exception {
-        Report report = run(settings(2, PATIENT, null), () -> {});
+        LoadReport report = run(settings(2, PATIENT, null), () -> {});
 
         assertThat(report.everyAnswerRight()).isTrue();
         assertThat(report.whole().count(Count.FAILED)).isZero();
@@ -61,7 +61,7 @@ class LoadRunTest {
 
     @Test
     void aReplicaThatRefusesHangsUpOrFallsSilentFailsNoRequest() throws Exception {
-        Report report = runUntilDone(settings(600, PATIENT, null), () -> {
+        LoadReport report = runUntilDone(settings(600, PATIENT, null), () -> {
             for (Mood trouble : List.of(Mood.REFUSING, Mood.HANGING_UP, Mood.SILENT)) {
                 awaitAnswers(second, 20);
                 second.mood = trouble;
@@ -78,9 +78,9 @@ class LoadRunTest {
 
     @Test
     void whenEveryReplicaRefusesEveryScheduledRequestStillCountsAsAnInfiniteWait() throws Exception {
-        var hasty = new Patience(Duration.ofMillis(100), Duration.ofMillis(200), Duration.ofMillis(200));
+        var hasty = new ClientDeadlines(Duration.ofMillis(100), Duration.ofMillis(200), Duration.ofMillis(200));
 
-        Report report = run(settings(2, hasty, null), () -> {
+        LoadReport report = run(settings(2, hasty, null), () -> {
             first.mood = Mood.REFUSING;
             second.mood = Mood.REFUSING;
         });
@@ -92,7 +92,7 @@ class LoadRunTest {
 
     @Test
     void aWrongBodyIsCaughtAndItsReplicaNamed() throws Exception {
-        Report report = runUntilDone(settings(600, PATIENT, null), () -> {
+        LoadReport report = runUntilDone(settings(600, PATIENT, null), () -> {
             second.mood = Mood.LYING;
             awaitAnswers(second, 300);
         });
@@ -105,7 +105,7 @@ class LoadRunTest {
 
     @Test
     void aReplicaOneBlockBehindIsCaughtAsStale() throws Exception {
-        Report report = runUntilDone(settings(600, PATIENT, null), () -> {
+        LoadReport report = runUntilDone(settings(600, PATIENT, null), () -> {
             first.tip = 31;
             awaitAnswers(first, 20);
             awaitAnswers(second, 20);
@@ -119,12 +119,12 @@ class LoadRunTest {
     void theRecordHasEveryAnswerAndItsChainsVisitAReplicaThatIsNotReady(@TempDir Path folder) throws Exception {
         var recording = new LoadSettings.Recording(folder, "here", Duration.ZERO, 1);
 
-        Report report = run(settings(2, PATIENT, recording), () -> second.mood = Mood.REFUSING);
+        LoadReport report = run(settings(2, PATIENT, recording), () -> second.mood = Mood.REFUSING);
 
         List<Attempt> attempts = attempts(folder);
         List<Attempt> chain =
                 attempts.stream().filter(each -> each.chain() == 1).toList();
-        assertThat(attempts.stream().filter(each -> each.last() && each.verdict() == Attempt.Verdict.RIGHT))
+        assertThat(attempts.stream().filter(each -> each.last() && each.verdict() == Attempt.Correctness.RIGHT))
                 .hasSizeGreaterThanOrEqualTo((int) report.whole().count(Count.ANSWERED));
         assertThat(chain).anyMatch(read -> read.reply() instanceof Reply.Refusal);
         for (int i = 1; i < chain.size(); i++) {
@@ -143,12 +143,12 @@ class LoadRunTest {
                 .hasMessageContaining("already over");
     }
 
-    private LoadSettings settings(int seconds, Patience patience, LoadSettings.Recording recording) {
+    private LoadSettings settings(int seconds, ClientDeadlines patience, LoadSettings.Recording recording) {
         var workload = Workload.standard(RATE, Duration.ofSeconds(seconds), Duration.ZERO);
         return new LoadSettings(urls, workload, 1, 2, patience, null, recording);
     }
 
-    private Report run(LoadSettings settings, Runnable beforeStart) throws Exception {
+    private LoadReport run(LoadSettings settings, Runnable beforeStart) throws Exception {
         try (var ledger = FollowedLedger.of(urls, settings.timeToEnd())) {
             beforeStart.run();
             try (var run = LoadRun.start(settings, ledger, results.newSource()::add)) {
@@ -158,7 +158,7 @@ class LoadRunTest {
         return results.report(List.of());
     }
 
-    private Report runUntilDone(LoadSettings settings, Runnable story) throws Exception {
+    private LoadReport runUntilDone(LoadSettings settings, Runnable story) throws Exception {
         try (var ledger = FollowedLedger.of(urls, settings.timeToEnd());
                 var _ = LoadRun.start(settings, ledger, results.newSource()::add)) {
             story.run();

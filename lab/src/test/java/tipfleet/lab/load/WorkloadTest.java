@@ -79,7 +79,7 @@ class WorkloadTest {
         var burst = new Workload.Burst(Duration.ofSeconds(4), Duration.ofSeconds(1), 3);
         var bursty = new Workload(
                 10_000, Duration.ofSeconds(8), Duration.ZERO, STANDARD.mix(), STANDARD.keys(), List.of(burst));
-        var schedule = new Schedule(bursty, 1, 0, 0, new SplittableRandom(1));
+        var schedule = new ArrivalSchedule(bursty, 1, 0, 0, new SplittableRandom(1));
         int[] perSecond = new int[8];
         for (; schedule.dueMicros() < 8_000_000; schedule.advance()) {
             perSecond[(int) (schedule.dueMicros() / 1_000_000)]++;

@@ -62,9 +62,9 @@ class AnswerCheckerTest {
             }
             for (Query query : queries) {
                 PlainLedger.Answer answer = plain.answer(query.path(), plain.block(tip % BLOCKS));
-                Verdict verdict = check(query, tip % BLOCKS, answer.status(), answer.bytes());
-                assertThat(verdict).as("%s at %d", query.path(), tip).isInstanceOf(Verdict.Right.class);
-                if (verdict instanceof Verdict.Right(var next) && next != null) {
+                Comparison verdict = check(query, tip % BLOCKS, answer.status(), answer.bytes());
+                assertThat(verdict).as("%s at %d", query.path(), tip).isInstanceOf(Comparison.Right.class);
+                if (verdict instanceof Comparison.Right(var next) && next != null) {
                     nextPages.push(next);
                 }
                 seen.add(query.getClass().getSimpleName() + " " + answer.status());
@@ -93,7 +93,7 @@ class AnswerCheckerTest {
                 if (at < freeAt || at >= freeAt + free.length()) {
                     assertThat(check(query, 50, answer.status(), changed))
                             .as(() -> new String(changed, UTF_8))
-                            .isInstanceOf(Verdict.Wrong.class);
+                            .isInstanceOf(Comparison.Wrong.class);
                 }
             }
         }
@@ -103,31 +103,31 @@ class AnswerCheckerTest {
     void aTrueAnswerFromAnotherBlockIsWrong() {
         ObjectNode older = plain.answer(BUSY_HISTORY.path(), plain.block(20)).body();
 
-        assertThat(checkEdited(body -> body.set("data", older.get("data")))).isInstanceOf(Verdict.Wrong.class);
+        assertThat(checkEdited(body -> body.set("data", older.get("data")))).isInstanceOf(Comparison.Wrong.class);
     }
 
     @Test
     void theVerdictSaysWhatDiffers() {
         assertThat(checkEdited(body -> items(body).remove(1)))
-                .isEqualTo(new Verdict.Wrong("body.data.items has 2 items, not 3"));
+                .isEqualTo(new Comparison.Wrong("body.data.items has 2 items, not 3"));
         assertThat(checkEdited(body -> ((ObjectNode) items(body).get(2)).remove("status")))
-                .isEqualTo(new Verdict.Wrong("body.data.items[2].status is missing, not \"success\""));
-        assertThat(checkEdited(body -> data(body).putNull("next"))).isInstanceOf(Verdict.Wrong.class);
+                .isEqualTo(new Comparison.Wrong("body.data.items[2].status is missing, not \"success\""));
+        assertThat(checkEdited(body -> data(body).putNull("next"))).isInstanceOf(Comparison.Wrong.class);
         assertThat(checkEdited(body -> data(body).put("next", "a&b")))
-                .isEqualTo(new Verdict.Wrong("the cursor is not URL-safe"));
+                .isEqualTo(new Comparison.Wrong("the cursor is not URL-safe"));
         assertThat(check(BUSY_HISTORY, 50, 404, new byte[0]))
-                .isEqualTo(new Verdict.Wrong("the status is 404, not 200"));
-        assertThat(check(BUSY_HISTORY, 50, 200, new byte[0])).isInstanceOf(Verdict.Wrong.class);
+                .isEqualTo(new Comparison.Wrong("the status is 404, not 200"));
+        assertThat(check(BUSY_HISTORY, 50, 200, new byte[0])).isInstanceOf(Comparison.Wrong.class);
     }
 
     @Test
     void membersMayBeAddedAndReordered() {
-        Verdict verdict = checkEdited(body -> {
+        Comparison verdict = checkEdited(body -> {
             body.set("block", body.remove("block"));
             data(body).put("note", "new in this version");
         });
 
-        assertThat(verdict).isEqualTo(checkEdited(body -> {})).isInstanceOf(Verdict.Right.class);
+        assertThat(verdict).isEqualTo(checkEdited(body -> {})).isInstanceOf(Comparison.Right.class);
     }
 
     @Test
@@ -139,13 +139,13 @@ class AnswerCheckerTest {
                 .isEqualTo(plain.block(7).header());
     }
 
-    private Verdict checkEdited(Consumer<ObjectNode> edit) {
+    private Comparison checkEdited(Consumer<ObjectNode> edit) {
         PlainLedger.Answer answer = plain.answer(BUSY_HISTORY.path(), plain.block(50));
         edit.accept(answer.body());
         return check(BUSY_HISTORY, 50, answer.status(), answer.bytes());
     }
 
-    private Verdict check(Query query, int tip, int status, byte[] body) {
+    private Comparison check(Query query, int tip, int status, byte[] body) {
         return checker.check(query, model.block(tip), status, body, body.length);
     }
 

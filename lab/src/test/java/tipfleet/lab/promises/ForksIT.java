@@ -1,9 +1,9 @@
 package tipfleet.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tipfleet.lab.check.Verdict.Promise.P1;
-import static tipfleet.lab.check.Verdict.Promise.P2;
-import static tipfleet.lab.check.Verdict.Promise.SERVICE;
+import static tipfleet.lab.check.PromiseResult.Promise.P1;
+import static tipfleet.lab.check.PromiseResult.Promise.P2;
+import static tipfleet.lab.check.PromiseResult.Promise.SERVICE;
 
 import java.io.IOException;
 import java.net.URI;
@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tipfleet.lab.check.Report;
-import tipfleet.lab.check.Verdict;
+import tipfleet.lab.check.CheckReport;
+import tipfleet.lab.check.PromiseResult;
 import tipfleet.lab.promises.HandLedger.Block;
 import tipfleet.lab.record.Publication;
 import tipfleet.lab.record.Reply;
@@ -50,10 +50,10 @@ class ForksIT {
             tip = forkAtEveryDepth(tip);
             tip = returnToAnAbandonedBranch(tip);
             tip = flipBetweenBranchesWithoutWaiting(tip);
-            Report report = readers.stopAndCheck();
+            CheckReport report = readers.stopAndCheck();
 
             assertThat(report.anyBroken()).as(report.toString()).isFalse();
-            assertThat(report.with(Verdict.Status.KEPT)).contains(P1, P2, SERVICE);
+            assertThat(report.with(PromiseResult.Status.KEPT)).contains(P1, P2, SERVICE);
             loseTheQuorumUnderAStream(tip);
         }
     }

@@ -2,9 +2,9 @@ package tipfleet.lab.promises;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tipfleet.lab.check.Verdict.Promise.P1;
-import static tipfleet.lab.check.Verdict.Promise.P2;
-import static tipfleet.lab.check.Verdict.Promise.SERVICE;
+import static tipfleet.lab.check.PromiseResult.Promise.P1;
+import static tipfleet.lab.check.PromiseResult.Promise.P2;
+import static tipfleet.lab.check.PromiseResult.Promise.SERVICE;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -22,13 +22,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import tipfleet.lab.check.Report;
+import tipfleet.lab.check.CheckReport;
+import tipfleet.lab.check.PromiseResult;
 import tipfleet.lab.check.Summaries;
-import tipfleet.lab.check.Verdict;
+import tipfleet.lab.load.ClientDeadlines;
 import tipfleet.lab.load.FollowedLedger;
 import tipfleet.lab.load.LoadRun;
 import tipfleet.lab.load.LoadSettings;
-import tipfleet.lab.load.Patience;
 import tipfleet.lab.load.Workload;
 import tipfleet.lab.record.FaultLog;
 
@@ -60,23 +60,25 @@ class PlantedBugsIT {
 
     @Test
     void anHonestProxyBreaksNothing() throws Exception {
-        Report report = runThrough((exchange, truth) -> send(exchange, truth, truth.text()), true);
+        CheckReport report = runThrough((exchange, truth) -> send(exchange, truth, truth.text()), true);
 
-        assertThat(report.with(Verdict.Status.KEPT)).as(report.toString()).containsExactly(P1, P2, SERVICE);
+        assertThat(report.with(PromiseResult.Status.KEPT)).as(report.toString()).containsExactly(P1, P2, SERVICE);
     }
 
     @Test
     void aCachedTipBreaksP2() throws Exception {
         Http cached = fleet.query("replica-0", "/v1/tip");
 
-        Report report = runThrough(
+        CheckReport report = runThrough(
                 (exchange, truth) -> {
                     Http told = exchange.getRequestURI().getPath().equals("/v1/tip") ? cached : truth;
                     send(exchange, told, told.text());
                 },
                 true);
 
-        assertThat(report.with(Verdict.Status.BROKEN)).as(report.toString()).containsExactly(P2);
+        assertThat(report.with(PromiseResult.Status.BROKEN))
+                .as(report.toString())
+                .containsExactly(P2);
         Launcher.Result command = Launcher.run("check", records);
         assertThat(command.status()).isEqualTo(1);
         assertThat(command.out()).contains("Broken: [P2]");
@@ -84,26 +86,30 @@ class PlantedBugsIT {
 
     @Test
     void aWrongBodyBreaksP1EvenWithNoOtherReplicaToDifferFrom() throws Exception {
-        Report report = runThrough(
+        CheckReport report = runThrough(
                 (exchange, truth) -> send(exchange, truth, truth.text().replace("\"balance\":\"", "\"balance\":\"1")),
                 false);
 
-        assertThat(report.with(Verdict.Status.BROKEN)).as(report.toString()).containsExactly(P1);
+        assertThat(report.with(PromiseResult.Status.BROKEN))
+                .as(report.toString())
+                .containsExactly(P1);
     }
 
     @Test
     void refusingEverythingFails() throws Exception {
-        Report report = runThrough(
+        CheckReport report = runThrough(
                 (exchange, _) -> {
                     exchange.getResponseHeaders().set("Retry-After", "1");
                     send(exchange, 503, "{\"error\":{\"code\":\"no\",\"message\":\"no\",\"retryable\":true}}");
                 },
                 false);
 
-        assertThat(report.with(Verdict.Status.BROKEN)).as(report.toString()).containsExactly(SERVICE);
+        assertThat(report.with(PromiseResult.Status.BROKEN))
+                .as(report.toString())
+                .containsExactly(SERVICE);
     }
 
-    private Report runThrough(Lie lie, boolean besideTheReplica) throws Exception {
+    private CheckReport runThrough(Lie lie, boolean besideTheReplica) throws Exception {
         records = Files.createTempDirectory(fleet.directory().getParent(), "record");
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -121,7 +127,7 @@ class PlantedBugsIT {
                 Workload.standard(100, RUN, Duration.ZERO),
                 1,
                 1,
-                new Patience(Duration.ofSeconds(1), RUN, RUN),
+                new ClientDeadlines(Duration.ofSeconds(1), RUN, RUN),
                 null,
                 new LoadSettings.Recording(records, "test", Duration.ZERO, 1));
         try (var ledger = FollowedLedger.of(List.of(replica), RUN);
@@ -130,7 +136,7 @@ class PlantedBugsIT {
         } finally {
             proxy.stop(0);
         }
-        return new Report(Summaries.read(List.of(records)), FaultLog.NONE);
+        return new CheckReport(Summaries.read(List.of(records)), FaultLog.NONE);
     }
 
     private static void send(HttpExchange exchange, Http like, String body) throws IOException {

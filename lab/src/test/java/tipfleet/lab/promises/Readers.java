@@ -12,7 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import tipfleet.lab.check.Report;
+import tipfleet.lab.check.CheckReport;
 import tipfleet.lab.check.Summaries;
 import tipfleet.lab.record.Attempt;
 import tipfleet.lab.record.FaultLog;
@@ -68,12 +68,12 @@ final class Readers implements AutoCloseable {
         UpFleet.eventually(answers::get, seen -> seen >= wanted);
     }
 
-    Report stopAndCheck() throws IOException, InterruptedException, ExecutionException {
+    CheckReport stopAndCheck() throws IOException, InterruptedException, ExecutionException {
         close();
         for (Future<?> chain : chains) {
             chain.get();
         }
-        return new Report(Summaries.read(List.of(directory)), FaultLog.NONE);
+        return new CheckReport(Summaries.read(List.of(directory)), FaultLog.NONE);
     }
 
     @Override
@@ -104,12 +104,12 @@ final class Readers implements AutoCloseable {
         Http response = Http.get(replica.resolve(question.path()));
         long received = RecordClock.nowMicros();
         Reply reply = response.reply();
-        Attempt.Verdict verdict = Attempt.Verdict.UNCHECKED;
+        Attempt.Correctness verdict = Attempt.Correctness.UNCHECKED;
         String problem = "";
         if (reply instanceof Reply.Answer answer) {
             problem = question.problemWith(
                     response, ledger.find(answer.block().hash().toString()));
-            verdict = problem.isEmpty() ? Attempt.Verdict.RIGHT : Attempt.Verdict.WRONG;
+            verdict = problem.isEmpty() ? Attempt.Correctness.RIGHT : Attempt.Correctness.WRONG;
             answers.incrementAndGet();
         }
         long query = Fingerprint.of(question.path());

@@ -16,16 +16,16 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ledger.Hash;
 
 class RecordFileTest {
-    private static final BlockName BLOCK = new BlockName(8, new Hash(1, 2, 3, 4));
+    private static final ReportedBlock BLOCK = new ReportedBlock(8, new Hash(1, 2, 3, 4));
     private static final List<Entry> ENTRIES = List.of(
             new Publication(BLOCK, new Hash(5, 6, 7, 8), Publication.Stage.OFFERED, 100),
             new Publication(BLOCK, new Hash(5, 6, 7, 8), Publication.Stage.ACCEPTED, 110),
-            attempt(new Reply.Answer(404, BLOCK, 3, -7), Attempt.Verdict.WRONG, "the model has it"),
-            attempt(new Reply.Answer(200, BLOCK, 3, 9), Attempt.Verdict.RIGHT, ""),
-            attempt(new Reply.Refusal("benched"), Attempt.Verdict.UNCHECKED, ""),
-            attempt(new Reply.Malformed(500, "no JSON"), Attempt.Verdict.UNCHECKED, ""),
-            attempt(Reply.None.TIMED_OUT, Attempt.Verdict.UNCHECKED, ""),
-            attempt(Reply.None.CONNECTION_FAILED, Attempt.Verdict.UNCHECKED, ""));
+            attempt(new Reply.Answer(404, BLOCK, 3, -7), Attempt.Correctness.WRONG, "the model has it"),
+            attempt(new Reply.Answer(200, BLOCK, 3, 9), Attempt.Correctness.RIGHT, ""),
+            attempt(new Reply.Refusal("benched"), Attempt.Correctness.UNCHECKED, ""),
+            attempt(new Reply.Malformed(500, "no JSON"), Attempt.Correctness.UNCHECKED, ""),
+            attempt(Reply.None.TIMED_OUT, Attempt.Correctness.UNCHECKED, ""),
+            attempt(Reply.None.CONNECTION_FAILED, Attempt.Correctness.UNCHECKED, ""));
 
     private Path file;
 
@@ -93,7 +93,7 @@ class RecordFileTest {
         return entries;
     }
 
-    private static Attempt attempt(Reply reply, Attempt.Verdict verdict, String note) {
+    private static Attempt attempt(Reply reply, Attempt.Correctness verdict, String note) {
         return new Attempt("http://replica:7100", 42, 7, 1000, 1200, 1500, true, reply, verdict, note);
     }
 }

@@ -21,7 +21,7 @@ class RepliesTest {
     @Test
     void anAnswerNamesOneBlockInItsHeadersAndItsBody() {
         assertThat(classify(200, NAMING, ANSWER))
-                .isEqualTo(new Reply.Answer(200, new BlockName(8, HASH), 3, Fingerprint.of(ANSWER)));
+                .isEqualTo(new Reply.Answer(200, new ReportedBlock(8, HASH), 3, Fingerprint.of(ANSWER)));
         assertThat(classify(404, Map.of(), ANSWER)).isInstanceOf(Reply.Malformed.class);
         assertThat(classify(404, NAMING, "{}")).isInstanceOf(Reply.Malformed.class);
         assertThat(classify(200, NAMING, ANSWER.replace(": 8", ": 7"))).isInstanceOf(Reply.Malformed.class);

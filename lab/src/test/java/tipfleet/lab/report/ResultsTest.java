@@ -35,7 +35,7 @@ class ResultsTest {
             }
         });
 
-        Report report = report(new TimeRange("before", 0, 20));
+        LoadReport report = report(new TimeRange("before", 0, 20));
 
         assertThat(report.clients()).isEqualTo(2);
         assertThat(report.whole().count(Count.ANSWERED)).isEqualTo(2 * 60 * 100 + 30);
@@ -49,7 +49,7 @@ class ResultsTest {
     void aFailedRequestIsAnInfiniteWait() throws IOException {
         writeClient("client", 10, (second, tally) -> tally.add(Count.FAILED, second == 3 ? 5 : 0));
 
-        Report report = report();
+        LoadReport report = report();
 
         assertThat(report.whole().waitMillis().p99()).isFinite();
         assertThat(report.whole().waitMillis().p999()).isInfinite();
@@ -68,7 +68,7 @@ class ResultsTest {
             }
         });
 
-        Report report = report();
+        LoadReport report = report();
 
         assertThat(report.whole().waitMillis().max()).isLessThan(2);
         assertThat(report.everyAnswerRight()).isFalse();
@@ -81,7 +81,7 @@ class ResultsTest {
         for (List<Integer> silence : List.of(List.of(1500, 2600), List.of(1800, 2900))) {
             Results.Source client = results.newSource();
             for (int millis = 0; millis < 4000; millis += 10) {
-                var tally = new Tally(START + millis / 1000);
+                var tally = new IntervalStats(START + millis / 1000);
                 if (millis < silence.getFirst() || millis >= silence.getLast()) {
                     tally.answerArrived(micros(millis));
                 }
@@ -115,13 +115,13 @@ class ResultsTest {
             tally.sighted(4, micros(4900));
         });
 
-        Report report = report();
+        LoadReport report = report();
 
         assertThat(report.tipLags())
                 .map(TipLag::millis)
                 .containsExactly(300.0, 1400.0, 400.0, 900.0, Double.POSITIVE_INFINITY);
         assertThat(report.whole().tipLag().p50Millis()).isEqualTo(400);
-        assertThat(report.whole().forkLag()).isEqualTo(new Report.Lags(1, 900, 900, 900));
+        assertThat(report.whole().forkLag()).isEqualTo(new LoadReport.Lags(1, 900, 900, 900));
     }
 
     @Test
@@ -178,12 +178,12 @@ class ResultsTest {
     }
 
     /** One second of warm-up, then the run; every second has 100 answers of 1 ms, and whatever is added. */
-    private Path writeClient(String name, int seconds, BiConsumer<Integer, Tally> more) throws IOException {
+    private Path writeClient(String name, int seconds, BiConsumer<Integer, IntervalStats> more) throws IOException {
         Path path = folder.resolve(name + ResultFile.SUFFIX);
         try (var file = ResultFile.create(path)) {
             file.append(new Line.Start(START));
             for (int second = -1; second < seconds; second++) {
-                var tally = new Tally(START + second);
+                var tally = new IntervalStats(START + second);
                 for (int i = 0; i < 100; i++) {
                     tally.answered(1000);
                 }
@@ -194,12 +194,12 @@ class ResultsTest {
         return path;
     }
 
-    private Report report(TimeRange... parts) throws IOException {
+    private LoadReport report(TimeRange... parts) throws IOException {
         return Results.read(List.of(folder)).report(List.of(parts));
     }
 
     private static long micros(long millisFromStart) {
-        return START * Tally.MICROS_PER_SECOND + 1000 * millisFromStart;
+        return START * IntervalStats.MICROS_PER_SECOND + 1000 * millisFromStart;
     }
 
     private static Hash hash(int block) {

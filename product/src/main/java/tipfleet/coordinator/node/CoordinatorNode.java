@@ -108,7 +108,7 @@ public final class CoordinatorNode implements AutoCloseable {
         host.start();
         admin.start();
         // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
-        Thread.ofPlatform().daemon().name("rehearsal").start(Rehearsal::run);
+        Thread.ofPlatform().daemon().name("rehearsal").start(LeaderWarmUp::run);
         logThread.schedule(() -> remindWhileRecovering(logThread, peers, admin.endpoint()), FIRST_REMINDER.toNanos());
         LOG.info("{} is listening at {}", settings.id(), reporter.url(admin.endpoint()));
     }

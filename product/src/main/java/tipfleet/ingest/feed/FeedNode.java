@@ -30,8 +30,8 @@ import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
+import tipfleet.storage.relay.RelayStorage;
 
 /** Wires the feed's parts together. */
 public final class FeedNode implements AutoCloseable {
@@ -126,7 +126,7 @@ public final class FeedNode implements AutoCloseable {
     }
 
     /** The spool, as the relay sees it. */
-    private record SpoolFiles(Spool spool) implements BlockFiles {
+    private record SpoolFiles(Spool spool) implements RelayStorage {
         @Override
         public Optional<Path> find(Hash block) {
             return spool.find(block).map(spool::path);

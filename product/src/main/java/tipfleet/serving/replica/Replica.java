@@ -31,8 +31,8 @@ import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.peer.OwnerSearches;
 import tipfleet.storage.archive.Archive;
-import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
+import tipfleet.storage.relay.RelayStorage;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreUsage;
 
@@ -191,7 +191,7 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    private record StoredFiles(BlockStore store) implements BlockFiles {
+    private record StoredFiles(BlockStore store) implements RelayStorage {
         @Override
         public Optional<Path> find(Hash block) {
             return store.has(block) ? Optional.of(store.path(block)) : Optional.empty();

@@ -35,10 +35,10 @@ final class ArchiveScrubber {
     /** Checks the archive's copy of one object. It throws only if it cannot tell. */
     @FunctionalInterface
     private interface Check {
-        Outcome run() throws IOException;
+        Checked run() throws IOException;
     }
 
-    private record Outcome(String object, long bytes, CopyHealth health) {}
+    private record Checked(String object, long bytes, CopyHealth health) {}
 
     private final SealingJob.Tools tools;
     private final SealedBlocks blocks;
@@ -72,7 +72,7 @@ final class ArchiveScrubber {
             nextNanos = now + tools.timing().patience().toNanos();
             return TaskStep.IDLE;
         }
-        Outcome outcome = pass.next().run();
+        Checked outcome = pass.next().run();
         if (outcome.health() == CopyHealth.MENDED) {
             LOG.warn("the archive's copy of {} was damaged or missing, and has been replaced", outcome.object());
             counters.archiveMended.increment();
@@ -98,12 +98,12 @@ final class ArchiveScrubber {
         SortedRun run = sized.run();
         Stream<Check> parts = run.parts()
                 .filter(part -> duties.get().turn(part) == 0)
-                .map(part -> () -> new Outcome(part.toString(), sized.partBytes(), check(part, shards)));
+                .map(part -> () -> new Checked(part.toString(), sized.partBytes(), check(part, shards)));
         Stream<Check> blockFiles = LongStream.rangeClosed(run.first(), run.kind() == RunKind.BLOCKS ? run.last() : -1)
                 .filter(height -> duties.get().turn(height) == 0)
                 .mapToObj(height -> () -> {
                     BlockInfo block = blocks.at(height);
-                    return new Outcome("block " + block, block.sizeBytes(), blocks.checkArchived(block));
+                    return new Checked("block " + block, block.sizeBytes(), blocks.checkArchived(block));
                 });
         return Stream.concat(parts, blockFiles);
     }

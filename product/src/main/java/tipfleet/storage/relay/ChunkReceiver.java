@@ -17,7 +17,7 @@ final class ChunkReceiver {
     private final Pushes pushes;
     private final ChunkScheduler<Connection, Hash> scheduler;
     private final Uploads uploads;
-    private final BlockFiles files;
+    private final RelayStorage files;
     private final RelayMetrics metrics;
     private long liveChunkNanos = System.nanoTime();
 
@@ -27,7 +27,7 @@ final class ChunkReceiver {
             Pushes pushes,
             ChunkScheduler<Connection, Hash> scheduler,
             Uploads uploads,
-            BlockFiles files,
+            RelayStorage files,
             RelayMetrics metrics) {
         this.downloads = downloads;
         this.pushes = pushes;

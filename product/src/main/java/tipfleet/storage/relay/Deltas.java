@@ -71,7 +71,7 @@ public final class Deltas {
      *
      * @param chunk an empty buffer with room for a whole chunk
      */
-    static boolean expand(ByteBuf delta, BlockFiles files, ByteBuf chunk) {
+    static boolean expand(ByteBuf delta, RelayStorage files, ByteBuf chunk) {
         // Mapping a file costs less than the hundreds of reads that one chunk would take.
         try (Arena arena = Arena.ofConfined()) {
             ByteBuffer[] bases = new ByteBuffer[delta.readUnsignedByte()];

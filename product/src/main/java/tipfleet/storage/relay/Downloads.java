@@ -57,7 +57,7 @@ final class Downloads implements Connection.Handler {
             BiFunction<Endpoint, Consumer<Channel>, Dialer> dial,
             Uploads uploads,
             Children children,
-            BlockFiles files,
+            RelayStorage files,
             RelayMetrics metrics) {
         this.children = children;
         pushes = new Pushes(loop, children);

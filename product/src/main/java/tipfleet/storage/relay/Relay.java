@@ -20,7 +20,7 @@ public final class Relay implements AutoCloseable {
     private final Pusher pusher;
     private final Listener listener;
 
-    private Relay(Network network, int port, EventLoop eventLoop, BlockFiles files, PrometheusRegistry registry) {
+    private Relay(Network network, int port, EventLoop eventLoop, RelayStorage files, PrometheusRegistry registry) {
         RelayMetrics metrics = new RelayMetrics(registry);
         loop = new Loop(eventLoop);
         Children children = new Children(metrics);
@@ -42,7 +42,7 @@ public final class Relay implements AutoCloseable {
      * @param eventLoop hashes and writes chunks, so it must not be the one that renews leases. Relays may share it
      */
     public static Relay start(
-            Network network, int port, EventLoop eventLoop, BlockFiles files, PrometheusRegistry metrics) {
+            Network network, int port, EventLoop eventLoop, RelayStorage files, PrometheusRegistry metrics) {
         return new Relay(network, port, eventLoop, files, metrics);
     }
 

@@ -21,9 +21,9 @@ final class ShareOpener {
      */
     private static final Executor HASHING = Executors.newSingleThreadExecutor(LowPriority.threads("relay-hash", 3));
 
-    private final BlockFiles files;
+    private final RelayStorage files;
 
-    ShareOpener(BlockFiles files) {
+    ShareOpener(RelayStorage files) {
         this.files = files;
     }
 

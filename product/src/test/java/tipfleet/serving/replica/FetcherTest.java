@@ -30,8 +30,8 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.ChunkDigests;
-import tipfleet.storage.relay.BlockFiles;
 import tipfleet.storage.relay.Relay;
+import tipfleet.storage.relay.RelayStorage;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
 
@@ -117,7 +117,7 @@ class FetcherTest {
         return new BlockInfo(header, 1000, new Hash(height, 0, 0, 3));
     }
 
-    record NoFiles() implements BlockFiles {
+    record NoFiles() implements RelayStorage {
         @Override
         public Optional<Path> find(Hash block) {
             return Optional.empty();

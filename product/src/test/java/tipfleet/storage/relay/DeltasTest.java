@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ledger.Hash;
 
-class DeltasTest implements BlockFiles {
+class DeltasTest implements RelayStorage {
     private static final Hash BASE = new Hash(1, 2, 3, 4);
 
     private final SplittableRandom random = new SplittableRandom(1);

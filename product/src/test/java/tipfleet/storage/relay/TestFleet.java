@@ -107,7 +107,7 @@ final class TestFleet implements AutoCloseable {
         return loop;
     }
 
-    final class Node implements BlockFiles {
+    final class Node implements RelayStorage {
         final Relay relay;
         final Peer peer;
         final EventLoopGroup loop = loop();
