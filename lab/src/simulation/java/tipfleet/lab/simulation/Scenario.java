@@ -25,7 +25,6 @@ import tipfleet.testing.Mutant;
 final class Scenario {
     private static final long CHAOS = 10 * SECOND;
 
-    /** The longest probation is 32 s. */
     private static final long RECOVERY = 45 * SECOND;
 
     private final World world;

@@ -72,7 +72,7 @@ final class StragglerStudy {
     }
 
     static String table(List<Result> results) {
-        Mutant.Edit noProbation = PlantedBug.leader("Probation", "now - lateAt >= length", "true");
+        Mutant.Edit noProbation = PlantedBug.leader("Probation", "now - lateAt >= ONE_BLOCK", "true");
         return """
                 | Share | Short grace, ms | Lag p50, ms | Lag p99, ms | Healthy serving | At worst | Benchings | Most of one replica |
                 | --- | --- | --- | --- | --- | --- | --- | --- |

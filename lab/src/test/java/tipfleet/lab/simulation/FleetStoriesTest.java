@@ -134,6 +134,43 @@ class FleetStoriesTest {
         assertThat(replica(0).benchings()).isEqualTo(2);
     }
 
+    @Test
+    void busyReplicaOfTwoIsWaitedFor() {
+        start(2);
+        world.importTime = (replica, block) -> (replica == 0 ? 1_000 : 50) * MILLISECOND;
+
+        world.publish(20);
+
+        assertThat(replica(0).benchings()).isZero();
+    }
+
+    @Test
+    void replicaThatItsQueriesMakeLateIsNeverOutForLong() {
+        start(5);
+        world.importTime = (replica, block) -> (replica == 0 && state(0) == SERVING ? 600 : 50) * MILLISECOND;
+
+        int blocksOut = 0;
+        for (int i = 0; i < 40; i++) {
+            world.publish(1);
+            blocksOut = state(0) == SERVING ? 0 : blocksOut + 1;
+            assertThat(blocksOut).isLessThanOrEqualTo(2);
+        }
+        assertThat(replica(0).benchings()).isGreaterThan(10);
+    }
+
+    @Test
+    void noMoreThanAFewAreKeptOutOnceTheyHaveCaughtUp() {
+        start(10);
+        world.importTime = (replica, block) -> (replica < 4 ? 1_800 : 50) * MILLISECOND;
+
+        for (int i = 0; i < 10; i++) {
+            world.ledger.extend();
+            world.scheduler.runFor(2_500 * MILLISECOND);
+            assertThat(world.replicas).filteredOn(ReplicaHost::isReady).hasSizeGreaterThanOrEqualTo(9);
+        }
+        assertThat(replica(0).benchings()).isPositive();
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 1", "5, 3", "5, 4", "400, 399"})
     void survivorsCarryTheTipOnHoweverFewTheyAre(int replicas, int dead) {

@@ -104,6 +104,11 @@ final class Census {
         return policy.shortShare() * fleet.size() < 1 ? policy.doubleGraceNanos() : policy.graceNanos(spreadNanos);
     }
 
+    /** Whether more are benched than the fleet can spare. Their queries would make the others late in turn. */
+    boolean needsTheBenched() {
+        return fleet.size() - serving.size() > few();
+    }
+
     boolean mostAreBenched() {
         return 2 * serving.size() < fleet.size();
     }
@@ -113,8 +118,9 @@ final class Census {
         return complete > 0;
     }
 
+    /** How many the fleet can spare: its share, or one, but never one of two. */
     private int few() {
-        return Math.max(1, (int) (policy.shortShare() * fleet.size()));
+        return Math.max(fleet.size() > 2 ? 1 : 0, (int) (policy.shortShare() * fleet.size()));
     }
 
     private void add(@Nullable Count count, int change) {

@@ -199,7 +199,7 @@ final class Fleet {
             boolean hasTime = member.holdings != null && !log.state().isStarted();
             return hasTime || member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
         } else if (member.state == BENCHED && member.holdings != null) {
-            boolean mayReturn = member.probation.isOver(now) && now >= paceKnownAt;
+            boolean mayReturn = (member.probation.isOver(now) || census.needsTheBenched()) && now >= paceKnownAt;
             return isFit(member) && (mayReturn || census.mostAreBenched()) ? SERVING : BENCHED;
         }
         return isFit(member) ? SERVING : CATCHING_UP;

@@ -3,21 +3,21 @@ package tipfleet.protocol.leader;
 import tipfleet.protocol.Timing;
 
 /**
- * Keeps a slow machine from flapping in and out of the serving set. After one stall a replica returns as soon as it
- * has caught up. If it is benched again soon, it must first be on time for 4 s, then 8, 16 and 32.
+ * Tells a sick machine from a busy one. A benched replica returns as soon as it has caught up, unless it was late with two
+ * blocks in a row. Then it must first be on time with one. The bench has taken its queries away, so one that was only busy
+ * passes at once, and a sick one stays out and costs the tip no more graces.
  */
 final class Probation {
-    private static final long FIRST = 4 * Timing.SECOND;
-    private static final long LONGEST = 32 * Timing.SECOND;
-    private static final long FORGIVEN_AFTER = 60 * Timing.SECOND;
+    /** One block of a ledger that makes one every 2 s. A quieter ledger leaves a replica time enough. */
+    private static final long ONE_BLOCK = 3 * Timing.SECOND;
 
-    private long length;
+    private boolean lateTwice;
     private long lateAt = Timing.LONG_AGO;
     private long returnedAt = Timing.LONG_AGO;
     private long lacksTipSince = Timing.NEVER;
 
     void benched(long now) {
-        length = now - returnedAt > FORGIVEN_AFTER ? 0 : Math.clamp(2 * length, FIRST, LONGEST);
+        lateTwice = now - returnedAt <= ONE_BLOCK;
         lateAt = now;
         lacksTipSince = Timing.NEVER;
     }
@@ -31,7 +31,7 @@ final class Probation {
     }
 
     boolean isOver(long now) {
-        return now - lateAt >= length;
+        return !lateTwice || now - lateAt >= ONE_BLOCK;
     }
 
     void returned(long now) {

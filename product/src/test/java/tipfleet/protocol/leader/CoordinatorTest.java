@@ -143,10 +143,14 @@ class CoordinatorTest implements Effects {
     @Test
     void aStragglerIsToldThatItIsBenchedBeforeTheTipStarts() {
         serveNext();
+        ScriptedReplica third = new ScriptedReplica("third", 3);
+        third.join();
+        third.holdAll();
         publish();
         first.holdAll();
+        third.holdAll();
         storeRecord();
-        pass(300 * MILLISECOND, first, second);
+        pass(300 * MILLISECOND, first, second, third);
         assertThat(log).last().isInstanceOf(Command.ChooseTip.class);
 
         now += 100 * MILLISECOND;
