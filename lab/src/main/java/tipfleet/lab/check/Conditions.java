@@ -145,17 +145,19 @@ final class Conditions {
                 .count();
     }
 
-    /**
-     * When the fleet may be unable to answer. Neither the feed nor a shared stall of imports is a reason. Nor is the
-     * archive alone, since a run's history must fit the fleet's disks if the archive is to be taken away.
-     */
+    /** When the fleet may be unable to answer. Neither the feed, the archive nor a shared stall of imports is a reason. */
     List<Period> readsMayFail() {
-        return when(moment -> {
-            long replicas = impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL);
-            return quorumInDoubt(moment)
-                    || replicas >= log.replicas()
-                    || (replicas > 0 && faulty(NodeRole.ARCHIVE, moment));
-        });
+        return when(this::fleetCannotAnswer);
+    }
+
+    /** When what needs the archive may fail: a read of evicted history, or the start of a replica without its data. */
+    List<Period> archiveReadsMayFail() {
+        return when(moment -> fleetCannotAnswer(moment) || faulty(NodeRole.ARCHIVE, moment));
+    }
+
+    private boolean fleetCannotAnswer(long moment) {
+        return quorumInDoubt(moment)
+                || impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL) >= log.replicas();
     }
 
     private boolean quorumInDoubt(long moment) {

@@ -101,7 +101,7 @@ final class Run {
     Slice total(Period period) {
         return slices.stream()
                 .filter(slice -> slice.period().overlaps(period))
-                .reduce(new Slice(period.start(), 0, 0, 0, 0, 0, Map.of()), Slice::plus);
+                .reduce(Slice.empty(period.start()), Slice::plus);
     }
 
     /** The time in which clients were watching. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tipfleet.lab.record.Fault;
 import tipfleet.lab.record.FaultKind;
 
@@ -20,7 +21,8 @@ final class ServiceCheck {
             violations.add("none of %,d attempts was answered", total.refused() + total.unanswered());
         }
         long longestSilence = checkSilences(run, mayFail, violations);
-        long excused = checkFailures(run, mayFail, violations);
+        long excused = checkFailures(run, Slice::otherFailures, mayFail, violations)
+                + checkFailures(run, Slice::historyFailures, conditions.archiveReadsMayFail(), violations);
 
         List<String> findings = new ArrayList<>();
         findings.add("%,d answers, %,d refusals and %,d attempts with no response in %s"
@@ -29,10 +31,10 @@ final class ServiceCheck {
                         total.refused(),
                         total.unanswered(),
                         Times.span(run.watched().length())));
-        findings.add(
-                "%,d requests failed, %,d of them with no quorum or no replica".formatted(total.failed(), excused));
+        findings.add("%,d requests failed, %,d of them with no quorum, no replica, or no archive for their history"
+                .formatted(total.failed(), excused));
         findings.add("otherwise the longest time with no answer was " + Times.span(longestSilence));
-        checkReturns(run, mayFail, findings, violations);
+        checkReturns(run, conditions, findings, violations);
         long cutShort = run.sum(Summary::filesCutShort);
         if (cutShort > 0) {
             findings.add(cutShort + " record files were cut short, so their last attempts are missing");
@@ -67,21 +69,23 @@ final class ServiceCheck {
     }
 
     /** A failure is excused if an outage left the request no more than a lawful silence. Returns how many were. */
-    private static long checkFailures(Run run, List<Period> mayFail, Violations violations) {
+    private static long checkFailures(
+            Run run, Function<Slice, Slice.Failures> kind, List<Period> mayFail, Violations violations) {
         long excused = 0;
         for (Slice slice : run.slices()) {
-            Period life = new Period(slice.lastFailedDue(), slice.period().end());
+            Slice.Failures failures = kind.apply(slice);
+            Period life = new Period(failures.lastDue(), slice.period().end());
             if (life.overlapsAny(mayFail) && life.longestOutside(mayFail).length() <= Limits.SILENCE) {
-                excused += slice.failed();
-            } else if (slice.failed() > 0) {
+                excused += failures.count();
+            } else if (failures.count() > 0) {
                 violations.add(
-                        "%,d requests failed at %s despite retries", slice.failed(), Times.moment(slice.start()));
+                        "%,d requests failed at %s despite retries", failures.count(), Times.moment(slice.start()));
             }
         }
         return excused;
     }
 
-    private static void checkReturns(Run run, List<Period> mayFail, List<String> findings, Violations violations) {
+    private static void checkReturns(Run run, Conditions conditions, List<String> findings, Violations violations) {
         Map<FaultKind, Long> slowest = new TreeMap<>();
         for (Fault fault : run.log().faults()) {
             if (fault.kind() == FaultKind.CRASH) {
@@ -90,6 +94,8 @@ final class ServiceCheck {
             if (fault.kind() == FaultKind.CLOCK_STEP) {
                 continue;
             }
+            List<Period> mayFail =
+                    fault.kind().losesData() ? conditions.archiveReadsMayFail() : conditions.readsMayFail();
             for (String replica : fault.fronts()) {
                 long back = Math.min(Conditions.backAt(run, fault, replica), nextFaultOrEnd(run, fault, replica));
                 Period away = new Period(fault.endMicros(replica), back);

@@ -9,8 +9,8 @@ import tipfleet.lab.record.Reply;
  * The attempts that ended in one quarter of a second.
  *
  * @param unanswered attempts with no response, or a malformed one
- * @param failed requests whose client gave up
- * @param lastFailedDue when the latest of those was scheduled
+ * @param historyFailures requests whose client gave up, after some server had refused them for want of old history
+ * @param otherFailures all other requests whose client gave up
  * @param waits how many requests were answered after each {@link #waitBucket} of waiting, retries included
  */
 record Slice(
@@ -18,13 +18,30 @@ record Slice(
         long answered,
         long refused,
         long unanswered,
-        long failed,
-        long lastFailedDue,
+        Failures historyFailures,
+        Failures otherFailures,
         Map<Integer, Long> waits) {
     static final long LENGTH = 250 * Times.MILLISECOND;
 
     /** Each bucket is 19% wider than the last. */
     private static final double BUCKETS_PER_E_FOLD = 4 / Math.log(2);
+
+    /** @param lastDue when the latest of these requests was scheduled */
+    record Failures(long count, long lastDue) {
+        static final Failures NONE = new Failures(0, 0);
+
+        Failures plus(Failures other) {
+            return new Failures(count + other.count, Math.max(lastDue, other.lastDue));
+        }
+    }
+
+    static Slice empty(long start) {
+        return new Builder().build(start);
+    }
+
+    long failed() {
+        return historyFailures.count() + otherFailures.count();
+    }
 
     Period period() {
         return new Period(start, start + LENGTH);
@@ -38,8 +55,8 @@ record Slice(
                 answered + other.answered,
                 refused + other.refused,
                 unanswered + other.unanswered,
-                failed + other.failed,
-                Math.max(lastFailedDue, other.lastFailedDue),
+                historyFailures.plus(other.historyFailures),
+                otherFailures.plus(other.otherFailures),
                 allWaits);
     }
 
@@ -65,10 +82,10 @@ record Slice(
         private long answered;
         private long refused;
         private long unanswered;
-        private long failed;
-        private long lastFailedDue;
+        private Failures historyFailures = Failures.NONE;
+        private Failures otherFailures = Failures.NONE;
 
-        void add(Attempt attempt) {
+        void add(Attempt attempt, boolean lackedHistory) {
             if (attempt.reply() instanceof Reply.Answer) {
                 answered++;
                 waits.merge(waitBucket(attempt.receivedMicros() - attempt.dueMicros()), 1L, Long::sum);
@@ -79,14 +96,15 @@ record Slice(
             } else {
                 unanswered++;
             }
-            if (attempt.last()) {
-                failed++;
-                lastFailedDue = Math.max(lastFailedDue, attempt.dueMicros());
+            if (attempt.last() && lackedHistory) {
+                historyFailures = historyFailures.plus(new Failures(1, attempt.dueMicros()));
+            } else if (attempt.last()) {
+                otherFailures = otherFailures.plus(new Failures(1, attempt.dueMicros()));
             }
         }
 
         Slice build(long start) {
-            return new Slice(start, answered, refused, unanswered, failed, lastFailedDue, waits);
+            return new Slice(start, answered, refused, unanswered, historyFailures, otherFailures, waits);
         }
     }
 }

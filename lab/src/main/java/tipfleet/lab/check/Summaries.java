@@ -37,7 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class Summaries {
     public static final String SUFFIX = ".summary";
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private record Stored(int version, List<Summary> summaries, List<Holding> holdings) {}
 

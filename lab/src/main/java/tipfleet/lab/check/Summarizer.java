@@ -2,9 +2,11 @@ package tipfleet.lab.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import tipfleet.lab.check.Summary.ChainStep;
 import tipfleet.lab.check.Summary.Named;
@@ -18,6 +20,8 @@ import tipfleet.lab.record.Source;
 /** Reduces the entries of one process, given roughly in time order, to a {@link Summary}. */
 final class Summarizer {
     private record Chain(int file, int number) {}
+
+    private record Request(long query, long dueMicros) {}
 
     private record Move(Named from, Named to) {}
 
@@ -34,6 +38,7 @@ final class Summarizer {
     private final BodyComparison bodies = new BodyComparison(wrongAnswers);
     private final Map<String, Long> refusalCodes = new TreeMap<>();
     private final Map<ReplicaSecond, Witness> slowFailures = new LinkedHashMap<>();
+    private final Set<Request> lackingHistory = new HashSet<>();
     private long compared;
     private long slowestRefusal;
 
@@ -47,7 +52,7 @@ final class Summarizer {
 
     private void add(int file, Attempt attempt, Witness exchange) {
         long sliceStart = exchange.received() - Math.floorMod(exchange.received(), Slice.LENGTH);
-        slices.computeIfAbsent(sliceStart, _ -> new Slice.Builder()).add(attempt);
+        slices.computeIfAbsent(sliceStart, _ -> new Slice.Builder()).add(attempt, noteLackOfHistory(attempt));
         switch (attempt.reply()) {
             case Reply.Answer answer -> {
                 Named tip = new Named(answer.block(), answer.epoch());
@@ -70,6 +75,15 @@ final class Summarizer {
             }
             case Reply.None _ -> noteIfSlow(exchange);
         }
+    }
+
+    /** Whether the attempt ends a request that some server has refused for want of old history. */
+    private boolean noteLackOfHistory(Attempt attempt) {
+        Request request = new Request(attempt.query(), attempt.dueMicros());
+        if (attempt.reply().equals(Reply.NO_HISTORY)) {
+            lackingHistory.add(request);
+        }
+        return attempt.last() && lackingHistory.remove(request);
     }
 
     private void noteContent(Attempt attempt, Reply.Answer answer) {

@@ -24,6 +24,8 @@ final class Judge {
         RIGHT,
         /** Wrong or stale. */
         BAD,
+        /** Refused for want of old history, which another server is likely to lack too. */
+        NO_HISTORY,
         NO_ANSWER
     }
 
@@ -66,8 +68,9 @@ final class Judge {
         body = length > body.length ? new byte[2 * length] : body;
         response.body().readBytes(body, 0, length);
         if (status != 200 && status != 404 && status != 409) {
-            noAnswer(exchange, question, chain, classify(response), now);
-            return Grade.NO_ANSWER;
+            Reply reply = classify(response);
+            noAnswer(exchange, question, chain, reply, now);
+            return reply.equals(Reply.NO_HISTORY) ? Grade.NO_HISTORY : Grade.NO_ANSWER;
         }
         ModelBlock tip = blockNamed(Objects.requireNonNullElse(response.header(FollowedLedger.BLOCK_HEADER), ""));
         Comparison verdict = tip == null

@@ -16,15 +16,20 @@ import tipfleet.lab.report.Count;
  * wait here, so an outage ends in one wave of retries and not in a storm of them.
  */
 final class Requests {
+    private static final long HISTORY_PAUSE_MICROS = 250_000;
+
     private final Balancer balancer;
     private final Judge judge;
     private final Tallies tallies;
     private final long patienceMicros;
 
-    /** Oldest first. The deadline bounds both queues. */
+    /** Oldest first. The deadline bounds all three queues. */
     private final Deque<Request> begun = new ArrayDeque<>();
 
     private final Deque<Request> waiting = new ArrayDeque<>();
+    private final Deque<Paused> paused = new ArrayDeque<>();
+
+    private record Paused(Request request, long untilMicros) {}
 
     Requests(Balancer balancer, Judge judge, Tallies tallies, ClientDeadlines patience) {
         this.balancer = balancer;
@@ -51,6 +56,9 @@ final class Requests {
                 oldest.fail();
                 judge.gaveUp(oldest.path, oldest.dueMicros, nowMicros);
             }
+        }
+        while (!paused.isEmpty() && paused.getFirst().untilMicros() <= nowMicros) {
+            waiting.addFirst(paused.remove().request());
         }
         dispatch();
         return begun.isEmpty() ? Long.MAX_VALUE : begun.getFirst().dueMicros;
@@ -125,6 +133,8 @@ final class Requests {
             Judge.Grade outcome = judge.judge(this, question, Attempt.NO_CHAIN, !request.ended, response, nowMicros);
             if (outcome == Judge.Grade.NO_ANSWER) {
                 tryElsewhere();
+            } else if (outcome == Judge.Grade.NO_HISTORY) {
+                tryLater(nowMicros);
             } else if (!request.ended && outcome == Judge.Grade.RIGHT) {
                 request.succeed(nowMicros);
             } else if (!request.ended) {
@@ -144,6 +154,18 @@ final class Requests {
         protected void slow(long nowMicros) {
             tallies.at(request.dueMicros).add(Count.SLOW, 1);
             tryElsewhere();
+        }
+
+        /** The replica stays in the rotation. Otherwise one such request would take out every replica, for all requests. */
+        private void tryLater(long nowMicros) {
+            if (!replaced) {
+                replaced = true;
+                if (request.attempts == 1) {
+                    waiting.addFirst(request);
+                } else {
+                    paused.add(new Paused(request, nowMicros + HISTORY_PAUSE_MICROS));
+                }
+            }
         }
 
         /** Once only: by the time a slow attempt fails, its replica may have been found healthy again. */

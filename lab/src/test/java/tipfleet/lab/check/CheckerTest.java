@@ -280,6 +280,48 @@ class CheckerTest {
     }
 
     @Test
+    void oldHistoryMayFailWhileTheArchiveIsAway() throws IOException {
+        run.at(20, "pause archive").at(30, "heal archive");
+
+        assertThat(failingAt25(Reply.NO_HISTORY).anyBroken()).isFalse();
+    }
+
+    @Test
+    void oldHistoryMayNotFailOnceTheArchiveIsBack() throws IOException {
+        run.at(10, "pause archive").at(20, "heal archive");
+
+        assertBroken(failingAt25(Reply.NO_HISTORY), "despite retries", SERVICE);
+    }
+
+    @Test
+    void noOtherReadMayFailWhileTheArchiveAndAReplicaAreAway() throws IOException {
+        run.at(20, "pause archive")
+                .at(21, "stop replica-1")
+                .at(28, "heal replica-1")
+                .at(30, "heal archive");
+
+        assertBroken(failingAt25(REFUSED), "despite retries", SERVICE);
+    }
+
+    /** A request gets that refusal, and a last attempt that finds no server. */
+    private CheckReport failingAt25(Reply refusal) throws IOException {
+        run.adjusting(a -> a.reply() instanceof Reply.Answer
+                ? a
+                : new Attempt(
+                        a.replica(),
+                        2,
+                        0,
+                        ImaginedRun.START + 24 * SECOND,
+                        a.sentMicros(),
+                        a.receivedMicros(),
+                        a.reply() == Reply.None.CONNECTION_FAILED,
+                        a.reply(),
+                        a.verdict(),
+                        ""));
+        return run.check((_, s) -> s == 24 ? refusal : s == 25 ? Reply.None.CONNECTION_FAILED : rightAnswer(s));
+    }
+
+    @Test
     void aReplicaThatNeverReturnsFails() throws IOException {
         run.at(20, "kill replica-1").at(22, "heal replica-1");
 

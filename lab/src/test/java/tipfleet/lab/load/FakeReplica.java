@@ -26,6 +26,8 @@ final class FakeReplica implements AutoCloseable {
     enum Mood {
         HONEST,
         REFUSING,
+        /** Refuses every transaction as old history, and answers the rest. */
+        LACKING_HISTORY,
         /** Takes connections and requests, and never responds, like a paused process. */
         SILENT,
         /** Passes its health check, and closes the connection on any query. */
@@ -71,8 +73,10 @@ final class FakeReplica implements AutoCloseable {
         if (now == Mood.SILENT) {
             return;
         }
-        if (now == Mood.REFUSING) {
-            var refusal = response(503, "{\"error\":{\"code\":\"no_tip\",\"message\":\"later\",\"retryable\":true}}");
+        if (now == Mood.REFUSING || (now == Mood.LACKING_HISTORY && path.startsWith("/v1/transactions"))) {
+            String code = now == Mood.REFUSING ? "no_tip" : "history_unavailable";
+            var refusal =
+                    response(503, "{\"error\":{\"code\":\"" + code + "\",\"message\":\"later\",\"retryable\":true}}");
             refusal.headers().set("Retry-After", 1);
             channel.writeAndFlush(refusal);
         } else if (path.equals("/health/ready")) {

@@ -91,6 +91,19 @@ class LoadRunTest {
     }
 
     @Test
+    void refusalsOfOldHistoryTakeNoReplicaOutOfTheRotation() throws Exception {
+        LoadReport report = runUntilDone(settings(600, PATIENT, null), () -> {
+            awaitAnswers(second, 20);
+            first.mood = Mood.LACKING_HISTORY;
+            second.mood = Mood.LACKING_HISTORY;
+            awaitAnswers(first, 200);
+        });
+
+        assertThat(report.whole().count(Count.REFUSED)).isPositive();
+        assertThat(report.whole().servingPercent()).isGreaterThan(80);
+    }
+
+    @Test
     void aWrongBodyIsCaughtAndItsReplicaNamed() throws Exception {
         LoadReport report = runUntilDone(settings(600, PATIENT, null), () -> {
             second.mood = Mood.LYING;
