@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * pause or a restart moves no data. Whoever picks an owner skips those that are not live. One thread owns a tracker.
  */
 public final class OwnerTracker {
-    public static final Duration GRACE = Duration.ofSeconds(30);
+    public static final Duration GRACE = Duration.ofSeconds(60);
 
     private final Map<String, Long> lastSeenNanos = new TreeMap<>();
     private Set<String> live = Set.of();

@@ -16,7 +16,7 @@ import tipfleet.protocol.ledger.Hash;
 
 class OwnersTest {
     @ParameterizedTest
-    @CsvSource({"1,1", "2,2", "7,7", "8,2", "40,2", "400,8", "1000,20"})
+    @CsvSource({"1,1", "2,2", "7,7", "8,2", "40,2", "141,2", "142,4", "396,8", "400,8", "1000,16"})
     void everyShardHasItsCopiesOnDifferentReplicas(int size, int copies) {
         Owners owners = Owners.of(ids(size));
 
@@ -26,7 +26,7 @@ class OwnersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"40,30", "400,3"})
+    @CsvSource({"40,31", "400,4"})
     void noReplicaIsFirstOwnerOfMuchMoreThanItsShare(int size, long most) {
         Owners owners = Owners.of(ids(size));
 
@@ -47,6 +47,43 @@ class OwnersTest {
                 .count();
 
         assertThat(orphans).isLessThan(Shards.COUNT / 50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40,39", "40,36", "400,399", "440,400", "400,300"})
+    void replicasThatLeaveMoveNoShardsButTheirOwn(int from, int to) {
+        Owners before = Owners.of(ids(from));
+        Owners after = Owners.of(ids(to));
+
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            assertThat(after.of(shard))
+                    .containsAll(before.of(shard).stream()
+                            .filter(after.replicas()::contains)
+                            .toList());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"142,4", "400,8", "1000,16"})
+    void everyCellHasOneOwnerOfEveryShard(int size, int cells) {
+        Owners owners = Owners.of(ids(size));
+
+        assertThat(owners.cells()).isEqualTo(cells);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            assertThat(owners.of(shard).stream().map(owners::cellOf).distinct()).hasSize(cells);
+        }
+    }
+
+    @Test
+    void cellsThatSplitKeepTheirOwners() {
+        Owners before = Owners.of(ids(282));
+        Owners after = Owners.of(ids(283));
+
+        assertThat(after.cells()).isEqualTo(2 * before.cells());
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            assertThat(after.of(shard).contains("replica-282") || after.of(shard).containsAll(before.of(shard)))
+                    .isTrue();
+        }
     }
 
     @Test
