@@ -81,7 +81,8 @@ class OwnersTest {
 
         assertThat(after.cells()).isEqualTo(2 * before.cells());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            assertThat(after.of(shard).contains("replica-282") || after.of(shard).containsAll(before.of(shard)))
+            assertThat(after.of(shard).contains("replica-282")
+                            || after.of(shard).containsAll(before.of(shard)))
                     .isTrue();
         }
     }

@@ -16,6 +16,14 @@ class ProcessorTimeTest {
     }
 
     @Test
+    void waitingForADiskIsIdleTimeAndStolenTimeIsNot() {
+        ProcessorTime earlier = ProcessorTime.parse("cpu  100 10 50 800 5 0 20 15 40 0");
+        ProcessorTime later = ProcessorTime.parse("cpu  103 10 52 801 6 0 20 18 44 0");
+
+        assertThat(later.idleShareSince(earlier)).isEqualTo(0.2);
+    }
+
+    @Test
     void thisMachineHasRun() throws IOException {
         ProcessorTime now = ProcessorTime.now();
 
