@@ -189,7 +189,7 @@ final class RouteCosts {
         return blocks;
     }
 
-    private static void publish(JsonNode fleet, List<Block> blocks) throws IOException, InterruptedException {
+    static void publish(JsonNode fleet, List<Block> blocks) throws IOException, InterruptedException {
         for (Block block : blocks) {
             var json = new ByteArrayOutputStream();
             BlockJson.write(block, json);
@@ -212,7 +212,7 @@ final class RouteCosts {
         return new Kind("`" + method + "`" + note, "/rpc", call(method, params));
     }
 
-    private static String call(String method, String params) {
+    static String call(String method, String params) {
         return ("{'jsonrpc':'2.0','id':1,'method':'" + method + "','params':[" + params + "]}").replace('\'', '"');
     }
 
@@ -221,7 +221,7 @@ final class RouteCosts {
         return (kind.body() == null ? request : request.POST(BodyPublishers.ofString(kind.body()))).build();
     }
 
-    private static JsonNode node(JsonNode fleet, String role) {
+    static JsonNode node(JsonNode fleet, String role) {
         return fleet.get("nodes")
                 .valueStream()
                 .filter(node -> node.get("role").asString().equals(role))
@@ -229,7 +229,7 @@ final class RouteCosts {
                 .orElse(null);
     }
 
-    private static URI url(JsonNode node) {
+    static URI url(JsonNode node) {
         return URI.create(node.get("url").asString());
     }
 

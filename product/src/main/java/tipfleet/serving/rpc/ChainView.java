@@ -135,6 +135,10 @@ final class ChainView {
                 : null;
     }
 
+    void prefetchMembers(long fromHeight, long toHeight) {
+        snapshot.prefetchEthereum(fromHeight, toHeight);
+    }
+
     BlockMember member(BlockHeader block) {
         requireBytesLeft();
         Bytes stored = snapshot.ethereum(block);

@@ -13,6 +13,9 @@ import tipfleet.storage.store.StoredTransaction;
 final class LogSearch {
     static final int MAX_RANGE = 2_000;
 
+    /** While so many blocks are searched, the members of as many more are fetched. */
+    private static final int STRETCH_BLOCKS = 128;
+
     /** Indexers such as Ponder split their range on these words, and give up on any others. */
     private static final String TOO_WIDE = "block range too large: ";
 
@@ -60,6 +63,13 @@ final class LogSearch {
             throw new RpcException(INVALID_PARAMS, TOO_WIDE + "at most " + MAX_RANGE + " blocks");
         }
         chain.countScannedBlocks(to - from + 1);
+        for (long first = from; first <= to; first += STRETCH_BLOCKS) {
+            chain.prefetchMembers(first, Math.min(to, first + 2 * STRETCH_BLOCKS - 1));
+            searchStretch(first, Math.min(to, first + STRETCH_BLOCKS - 1), from == to);
+        }
+    }
+
+    private void searchStretch(long from, long to, boolean only) {
         Draft.each(
                 LongStream.rangeClosed(from, to).boxed().toList(),
                 chain,
@@ -68,7 +78,7 @@ final class LogSearch {
                         new LogSearch(filter, draft.chain, draft.results, scan).search(chain.blockAt(height), false),
                 (height, draft) -> {
                     if (draft == null || !draft.tryAddTo(chain, results, true)) {
-                        search(chain.blockAt(height), from == to);
+                        search(chain.blockAt(height), only);
                     }
                 });
     }

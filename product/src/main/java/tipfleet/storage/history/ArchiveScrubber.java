@@ -5,10 +5,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
@@ -20,14 +24,18 @@ import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
 /**
- * Reads the archive back, slowly and for ever, and mends what is damaged or missing from this disk if it can. Each replica
+ * Reads the archive back, slowly and for ever, and mends what is damaged or missing: from this disk, or from the blocks. Each replica
  * checks the parts and blocks at which it has the first turn, so the fleet checks everything once in a pass, and each part
- * is checked by the replica that is likeliest to have a copy. One thread owns it.
+ * is checked by the replica that is likeliest to have a copy. A part at which a read has failed is checked out of turn.
+ * One thread owns it.
  */
 final class ArchiveScrubber {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveScrubber.class);
     private static final long LEAST_BYTES_PER_SECOND = 200_000;
     private static final Duration LONGEST_PASS = Duration.ofDays(30);
+
+    /** An idle task is stepped once a second, and may then check all that has fallen due. */
+    private static final long LONGEST_CREDIT_NANOS = 2_000_000_000;
 
     /** A small object counts as this much, since each read is charged for. */
     private static final long LEAST_OBJECT_BYTES = 1_000_000;
@@ -42,20 +50,24 @@ final class ArchiveScrubber {
 
     private final SealingJob.Tools tools;
     private final SealedBlocks blocks;
+    private final PartRebuilder rebuilder;
     private final HistoryCounters counters;
     private final Supplier<Catalog> catalog;
     private final Supplier<Duties> duties;
     private Iterator<Check> pass = Collections.emptyIterator();
     private long nextNanos;
+    private final Map<Part, Long> suspectsDueNanos = new LinkedHashMap<>();
 
     ArchiveScrubber(
             SealingJob.Tools tools,
             SealedBlocks blocks,
+            PartRebuilder rebuilder,
             HistoryCounters counters,
             Supplier<Catalog> catalog,
             Supplier<Duties> duties) {
         this.tools = tools;
         this.blocks = blocks;
+        this.rebuilder = rebuilder;
         this.counters = counters;
         this.catalog = catalog;
         this.duties = duties;
@@ -64,15 +76,60 @@ final class ArchiveScrubber {
 
     TaskStep step() throws IOException {
         long now = tools.timing().clock().getAsLong();
-        if (now - nextNanos < 0 || !duties.get().areKnown()) {
+        if (!duties.get().areKnown()) {
             return TaskStep.IDLE;
         }
-        pass = pass.hasNext() ? pass : newPass(catalog.get());
+        Part suspect = takeDueSuspect(now);
+        if (suspect != null) {
+            report(check(suspect, catalog.get().shards()));
+            return TaskStep.WORKED;
+        }
+        if (now - nextNanos < 0) {
+            return TaskStep.IDLE;
+        }
+        pass = pass.hasNext() ? pass : newPass(catalog.get(), now);
         if (!pass.hasNext()) {
             nextNanos = now + tools.timing().patience().toNanos();
             return TaskStep.IDLE;
         }
         Checked outcome = pass.next().run();
+        report(outcome);
+        nextNanos = Math.max(nextNanos, now - LONGEST_CREDIT_NANOS)
+                + restNanos(outcome.bytes(), catalog.get(), duties.get().fleetSize());
+        return now - nextNanos < 0 ? TaskStep.IDLE : TaskStep.WORKED;
+    }
+
+    /** The rest after an object of that size. It shortens as objects grow in number, whatever their sizes. */
+    static long restNanos(long bytes, Catalog sealed, int fleetSize) {
+        long objects = sealed.topHeight()
+                - sealed.firstHeight()
+                + 1
+                + sealed.runs().stream()
+                        .mapToLong(each -> each.run().partCount())
+                        .sum();
+        double gentle = 1e9 * Math.max(LEAST_OBJECT_BYTES, bytes) / LEAST_BYTES_PER_SECOND;
+        return (long) Math.min(gentle, (double) LONGEST_PASS.toNanos() * fleetSize / objects);
+    }
+
+    /** Many replicas may meet the same damage, so each leaves those before it the time that a rebuild takes. */
+    private @Nullable Part takeDueSuspect(long now) {
+        for (Part part : tools.archived().takeSuspects()) {
+            long turn = Math.min(
+                    duties.get().turn(part), duties.get().turn(part.run().mark() + part.index()));
+            long turns = 1 + turn * rebuilder.segments(part);
+            suspectsDueNanos.putIfAbsent(
+                    part, now + turns * tools.timing().patience().toNanos());
+        }
+        for (Map.Entry<Part, Long> suspect : suspectsDueNanos.entrySet()) {
+            if (now - suspect.getValue() >= 0) {
+                suspectsDueNanos.remove(suspect.getKey());
+                return suspect.getKey();
+            }
+        }
+        return null;
+    }
+
+    private void report(Checked outcome) {
         if (outcome.health() == CopyHealth.MENDED) {
             LOG.warn("the archive's copy of {} was damaged or missing, and has been replaced", outcome.object());
             counters.archiveMended.increment();
@@ -80,25 +137,18 @@ final class ArchiveScrubber {
             LOG.error("the archive's copy of {} is damaged or missing, and this replica has none", outcome.object());
             counters.archiveLost.increment();
         }
-        // Blocks take at most four times the room of their runs.
-        long share = 5 * catalog.get().bytes() / duties.get().fleetSize();
-        double rate = Math.max(LEAST_BYTES_PER_SECOND, share / LONGEST_PASS.toSeconds());
-        nextNanos = now + (long) (1e9 * Math.max(LEAST_OBJECT_BYTES, outcome.bytes()) / rate);
-        return TaskStep.IDLE;
     }
 
     /** It begins at a random place, or a replica that restarts often would never reach the end. */
-    private Iterator<Check> newPass(Catalog sealed) {
+    private Iterator<Check> newPass(Catalog sealed, long seed) {
         List<SizedRun> runs = new ArrayList<>(sealed.runs());
-        Collections.shuffle(runs);
-        return runs.stream().flatMap(run -> checks(run, sealed.shards())).iterator();
+        Collections.shuffle(runs, new Random(seed));
+        return runs.stream().flatMap(run -> checks(run.run(), sealed.shards())).iterator();
     }
 
-    private Stream<Check> checks(SizedRun sized, Shards shards) {
-        SortedRun run = sized.run();
-        Stream<Check> parts = run.parts()
-                .filter(part -> duties.get().turn(part) == 0)
-                .map(part -> () -> new Checked(part.toString(), sized.partBytes(), check(part, shards)));
+    private Stream<Check> checks(SortedRun run, Shards shards) {
+        Stream<Check> parts =
+                run.parts().filter(part -> duties.get().turn(part) == 0).map(part -> () -> check(part, shards));
         Stream<Check> blockFiles = LongStream.rangeClosed(run.first(), run.kind() == RunKind.BLOCKS ? run.last() : -1)
                 .filter(height -> duties.get().turn(height) == 0)
                 .mapToObj(height -> () -> {
@@ -108,12 +158,27 @@ final class ArchiveScrubber {
         return Stream.concat(parts, blockFiles);
     }
 
-    private CopyHealth check(Part part, Shards shards) throws IOException {
-        boolean replaced = tools.catalogs().newest().runs().stream()
-                .noneMatch(each -> each.run().equals(part.run()));
-        if (replaced || tools.files().isSoundInArchive(part, shards)) {
+    private Checked check(Part part, Shards shards) throws IOException {
+        SizedRun sealed = tools.catalogs().newest().runs().stream()
+                .filter(each -> each.run().equals(part.run()))
+                .findFirst()
+                .orElse(null);
+        return sealed == null
+                ? new Checked(part.toString(), 0, CopyHealth.SOUND)
+                : new Checked(part.toString(), sealed.partBytes(), mend(part, shards));
+    }
+
+    private CopyHealth mend(Part part, Shards shards) throws IOException {
+        if (tools.files().isSoundInArchive(part, shards)) {
             return CopyHealth.SOUND;
         }
-        return tools.files().uploadCached(part, shards) ? CopyHealth.MENDED : CopyHealth.LOST;
+        if (!tools.files().uploadCached(part, shards)) {
+            if (!PartRebuilder.canRebuild(part)) {
+                return CopyHealth.LOST;
+            }
+            LOG.warn("cutting {} again from its blocks", part);
+            rebuilder.rebuild(part, shards, duties.get().isShared());
+        }
+        return CopyHealth.MENDED;
     }
 }

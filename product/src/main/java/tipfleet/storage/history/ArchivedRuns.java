@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import tipfleet.protocol.shard.Shards;
@@ -46,6 +48,9 @@ final class ArchivedRuns {
             .weigher((Chunk _, byte[] bytes) -> bytes.length + 128)
             .build();
 
+    /** Parts that a read has found damaged or missing, until {@link #takeSuspects}. */
+    private final Set<Part> suspects = ConcurrentHashMap.newKeySet();
+
     /** Each ranged read is added to {@code reads}. */
     ArchivedRuns(ObjectStore archive, LongAdder reads) {
         this.archive = archive;
@@ -54,6 +59,16 @@ final class ArchivedRuns {
 
     static String folder(SortedRun run) {
         return PREFIX + run.name() + "/";
+    }
+
+    void suspect(Part part) {
+        suspects.add(part);
+    }
+
+    List<Part> takeSuspects() {
+        List<Part> taken = List.copyOf(suspects);
+        taken.forEach(suspects::remove);
+        return taken;
     }
 
     void upload(Part part, Path file, Checksum checksum) throws IOException {
@@ -84,7 +99,12 @@ final class ArchivedRuns {
         if (!archive.download(key(part), target, TIMEOUT)) {
             throw lacks(part);
         }
-        new LocalPart(part, target, size).verify(shards);
+        try {
+            new LocalPart(part, target, size).verify(shards);
+        } catch (DamagedFileException e) {
+            suspect(part);
+            throw e;
+        }
     }
 
     /** Searches a part in place. The chunks of its index that it reads are cached. */
@@ -96,6 +116,7 @@ final class ArchivedRuns {
             new PartReader(part, shards, new ChunkedBytes(cached(part, ranges), ranges)).find(search, found);
         } catch (DamagedFileException e) {
             // Another replica may have replaced the object with its own, so that cached chunks no longer fit it.
+            suspect(part);
             chunks.asMap().keySet().removeIf(chunk -> chunk.part().equals(part));
             found.clear();
             new PartReader(part, shards, new ChunkedBytes(ranges)).find(search, found);
@@ -112,7 +133,8 @@ final class ArchivedRuns {
         return folder(part.run()) + HexFormat.of().toHexDigits(part.index());
     }
 
-    private static ArchiveAwayException lacks(Part part) {
+    private ArchiveAwayException lacks(Part part) {
+        suspect(part);
         return new ArchiveAwayException("the archive lacks " + part);
     }
 

@@ -115,7 +115,11 @@ final class MergeSource implements PartSource {
         } catch (DamagedFileException e) {
             for (Part input : inputs) {
                 LocalPart held = local.get(input);
-                boolean _ = held != null && local.verify(held, shards);
+                if (held == null) {
+                    archived.suspect(input);
+                } else {
+                    boolean _ = local.verify(held, shards);
+                }
             }
             throw e;
         }

@@ -6,12 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Checksum;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.Part;
+import tipfleet.storage.run.PartReader;
 import tipfleet.storage.run.PartWriter;
 
 /** Makes parts' files in the scratch room, and moves them to the cache and the archive. Any thread may use it. */
@@ -40,6 +43,10 @@ final class PartFiles {
 
         void upload() throws IOException {
             send(part, path, Checksum.of(path));
+        }
+
+        PartReader reader(Shards shards, Resources open) throws IOException {
+            return Objects.requireNonNull(new LocalPart(part, path, 0).openForScan(shards, open));
         }
 
         /** Moves it to the cache, where it may be the first to be evicted. */

@@ -2,9 +2,10 @@ package tipfleet.storage.history;
 
 import java.io.IOException;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.run.SegmentCutter;
 
-/** The files of sealed blocks that are still on this disk. They share the cache's room with the runs. */
-public interface SealedBlocks {
+/** The files of sealed blocks that are still on this disk. They share the cache's room with the runs. Others are read in the archive. */
+public interface SealedBlocks extends SegmentCutter.Blocks {
     /** Deletes the oldest, until at least so many bytes are freed or none is left. */
     void evict(long bytes) throws IOException;
 

@@ -24,6 +24,8 @@ final class SegmentSource implements PartSource {
     private final SegmentCutter cutter;
     private final Reduction reduction;
     private final Set<BlockInfo> unconfirmed = ConcurrentHashMap.newKeySet();
+    private final List<BlockInfo> finalBlocks;
+    private boolean membersArchived;
 
     /** With {@code whole}, runs keep transactions themselves, so that an owner needs no block file to answer. */
     SegmentSource(
@@ -40,7 +42,8 @@ final class SegmentSource implements PartSource {
         this.pace = pace;
         cutter = new SegmentCutter(segment, shards, whole, blocks, pace);
         reduction = new Reduction(policy, whole ? cutter::body : null);
-        unconfirmed.addAll(segment.finalBlocks());
+        finalBlocks = segment.finalBlocks();
+        unconfirmed.addAll(finalBlocks);
     }
 
     @Override
@@ -69,5 +72,9 @@ final class SegmentSource implements PartSource {
             blocks.archive(block);
             return unconfirmed.remove(block);
         });
+        if (!membersArchived) {
+            blocks.archiveMembers(finalBlocks);
+            membersArchived = true;
+        }
     }
 }

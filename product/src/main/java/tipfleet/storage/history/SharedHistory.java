@@ -77,7 +77,13 @@ public final class SharedHistory implements AutoCloseable {
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog);
         refiller = new Refiller(tools, merger);
-        scrubber = new ArchiveScrubber(tools, host.sealed(), counters, catalog, this::duties);
+        scrubber = new ArchiveScrubber(
+                tools,
+                host.sealed(),
+                new PartRebuilder(policy, host.sealed(), files, timing),
+                counters,
+                catalog,
+                this::duties);
         collector = new ArchiveCollector(archive, catalogs, timing, counters);
     }
 

@@ -1,6 +1,7 @@
 package tipfleet.storage.history;
 
 import java.io.IOException;
+import java.util.List;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.run.SegmentCutter;
 
@@ -8,4 +9,7 @@ import tipfleet.storage.run.SegmentCutter;
 public interface WindowBlocks extends SegmentCutter.Blocks {
     /** Returns only when the archive has the block. */
     void archive(BlockInfo block) throws IOException;
+
+    /** Uploads the bundles of a segment's {@code ethereum} members. */
+    void archiveMembers(List<BlockInfo> finalBlocks) throws IOException;
 }

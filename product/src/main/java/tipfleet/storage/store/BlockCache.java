@@ -1,10 +1,12 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Resources;
@@ -15,10 +17,12 @@ import tipfleet.storage.history.Parallel;
 import tipfleet.storage.history.SealedBlocks;
 import tipfleet.storage.history.SlowReads;
 import tipfleet.storage.history.TaskStep;
+import tipfleet.storage.run.SegmentCutter;
 
 /** The files of sealed blocks that this disk still has room for. The archive has them all. */
 final class BlockCache implements SealedBlocks {
     private static final Duration LOOK_UP_TIME = Duration.ofSeconds(5);
+    private static final Duration SCAN_TIME = Duration.ofMinutes(1);
     private static final int REFILL_BLOCKS = 32;
     private static final long REFILL_BYTES = 16 << 20;
     private static final int DOWNLOADS_AT_ONCE = 4;
@@ -133,9 +137,25 @@ final class BlockCache implements SealedBlocks {
 
     @Override
     public BlockInfo at(long height) throws IOException {
+        return waiting(LOOK_UP_TIME, () -> finalBlock.apply(height));
+    }
+
+    @Override
+    public <T> T read(BlockInfo block, SegmentCutter.Reading<T> reading) throws IOException {
+        return waiting(SCAN_TIME, () -> {
+            try {
+                return reading.from(files.reader(block));
+            } catch (IOException e) {
+
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static <T> T waiting(Duration longest, Supplier<T> read) throws IOException {
         try {
-            return SlowReads.allow(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> finalBlock.apply(height));
-        } catch (HistoryUnavailableException e) {
+            return SlowReads.allow(System.nanoTime() + longest.toNanos(), read);
+        } catch (HistoryUnavailableException | UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
         }
     }

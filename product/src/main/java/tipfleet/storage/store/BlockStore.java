@@ -15,6 +15,7 @@ import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ArchivedMembers;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.history.Duties;
@@ -74,13 +75,16 @@ public final class BlockStore implements AutoCloseable {
         retired = new RetiredBlocks(folder, archived);
         settler = new Settler(folder, sealedFile, files, retired, budget);
         keeper = resources.add(settler.keeper());
-        BlockUploader uploader = new BlockUploader(folder, files, archived, retired, settings.timing(), counters);
+        ArchivedMembers members = new ArchivedMembers(archive);
+        BlockUploader uploader =
+                new BlockUploader(folder, files, archived, members, retired, settings.timing(), counters);
         BlockCache cache = new BlockCache(sealedFile, files, staging, uploader, this::sealedBlock);
         SharedHistory.Host host = new SharedHistory.Host(
                 folder.runs(), folder.staging(), budget, () -> sealedFile.get().catalog(), uploader, cache);
         history =
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
-        sealed = new SealedHistory(history, sealedFile, files);
+        sealed = new SealedHistory(
+                history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
         archiver = new Archiver(history, settler, settings.policy(), budget);
         upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files, counters);
         scrubber = new Scrubber(keeper, cache, files);

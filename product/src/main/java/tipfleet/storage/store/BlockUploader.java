@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ArchivedMembers;
+import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.Duties;
 import tipfleet.storage.history.HistoryCounters;
@@ -32,6 +34,7 @@ final class BlockUploader implements WindowBlocks {
     private final StoreFolder folder;
     private final BlockFiles files;
     private final ArchivedBlocks archive;
+    private final ArchivedMembers members;
     private final RetiredBlocks retired;
     private final HistoryTiming timing;
     private final HistoryCounters counters;
@@ -42,12 +45,14 @@ final class BlockUploader implements WindowBlocks {
             StoreFolder folder,
             BlockFiles files,
             ArchivedBlocks archive,
+            ArchivedMembers members,
             RetiredBlocks retired,
             HistoryTiming timing,
             HistoryCounters counters) {
         this.folder = folder;
         this.files = files;
         this.archive = archive;
+        this.members = members;
         this.retired = retired;
         this.timing = timing;
         this.counters = counters;
@@ -81,6 +86,13 @@ final class BlockUploader implements WindowBlocks {
     public void archive(BlockInfo block) throws IOException {
         if (!archive.has(block, TIMEOUT)) {
             replace(block);
+        }
+    }
+
+    @Override
+    public void archiveMembers(List<BlockInfo> finalBlocks) throws IOException {
+        for (List<BlockInfo> bundle : EvictedMembers.bundles(finalBlocks)) {
+            counters.uploadedBytes.add(members.upload(bundle, block -> read(block, BlockFile::ethereum), TIMEOUT));
         }
     }
 

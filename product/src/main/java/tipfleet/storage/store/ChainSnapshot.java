@@ -104,11 +104,17 @@ final class ChainSnapshot implements Snapshot {
     @Override
     public Bytes ethereum(BlockHeader block) {
         BlockFile file = reader(block);
+        Bytes bundled = files.isStored(file.info()) ? null : sealed.members().member(file.info());
         try {
-            return file.ethereum();
+            return bundled != null ? bundled : file.ethereum();
         } catch (IOException e) {
             throw files.failed(file.info(), e);
         }
+    }
+
+    @Override
+    public void prefetchEthereum(long fromHeight, long toHeight) {
+        sealed.members().prefetch(fromHeight, toHeight);
     }
 
     @Override

@@ -36,6 +36,7 @@ final class SealedHistory {
     private final SharedHistory history;
     private final SealedFile sealed;
     private final BlockFiles files;
+    private final EvictedMembers members;
     private final AtomicReferenceArray<@Nullable BlockInfo> byHeight = new AtomicReferenceArray<>(CACHED_RECORDS);
 
     /** For paging through the busiest accounts, whose runs leave most of each block to the block's own index. */
@@ -43,7 +44,8 @@ final class SealedHistory {
 
     private record Loaded(BlockInfo block, BlockIndex index) {}
 
-    SealedHistory(SharedHistory history, SealedFile sealed, BlockFiles files) {
+    SealedHistory(SharedHistory history, SealedFile sealed, BlockFiles files, EvictedMembers members) {
+        this.members = members;
         this.history = history;
         this.sealed = sealed;
         this.files = files;
@@ -51,6 +53,10 @@ final class SealedHistory {
 
     Catalog catalog() {
         return sealed.get().catalog();
+    }
+
+    EvictedMembers members() {
+        return members;
     }
 
     /** The final block at a height that is sealed. */

@@ -43,6 +43,9 @@ public interface Snapshot extends AutoCloseable {
     /** The {@code ethereum} member of a block on this chain. */
     Bytes ethereum(BlockHeader block);
 
+    /** Says that the members at these heights will be read soon. It neither waits nor throws. */
+    default void prefetchEthereum(long fromHeight, long toHeight) {}
+
     /**
      * Visits up to {@code limit} transactions of a block on this chain, in block order from {@code firstIndex}, for as
      * long as {@code wantsMore} says so. They come one at a time, as each can be megabytes.

@@ -244,6 +244,62 @@ class SharedHistoryTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {2, 9})
+    void partsThatNoReplicaHasAreCutAgainFromTheArchivesBlocks(int size) throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 9, size, BARE)) {
+            fleet.grow(30);
+            fleet.rest();
+            for (String key : fleet.bucket.keys()) {
+                if (key.startsWith("runs/") && !key.contains("BLOCKS")) {
+                    fleet.bucket.put(key, new byte[100], Archives.TIMEOUT);
+                }
+            }
+            assertThat(fleet.refusals("replica-0")).isPositive();
+
+            for (int patience = 0; patience < 10 && fleet.refusals("replica-0") > 0; patience++) {
+                fleet.rest();
+            }
+
+            assertThat(fleet.refusals("replica-1")).isZero();
+        }
+    }
+
+    @Test
+    void theMembersOfEvictedBlocksComeABundleAtATimeOrElseFromTheirFiles() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 10, 1, ROOMY, new RunPolicy(20, 0, 8, 48 << 10, 7, 3))) {
+            fleet.grow(105);
+            fleet.rest();
+
+            // Heights 5 to 104 are sealed, and are split by the ends of 5 segments and of 3 groups.
+            assertThat(readsForAllMembers(fleet)).isEqualTo(8);
+            List<String> bundles = fleet.bucket.keys().stream()
+                    .filter(key -> key.startsWith("members/"))
+                    .toList();
+            fleet.bucket.delete(bundles.get(1), Archives.TIMEOUT);
+            fleet.bucket.put(bundles.get(5), new byte[100], Archives.TIMEOUT);
+            assertThat(readsForAllMembers(fleet)).isGreaterThan(40);
+        }
+    }
+
+    /** Of a new replica that has the blocks' records and none of their files. */
+    private static long readsForAllMembers(StoreFleet fleet) throws IOException {
+        fleet.skippedTasks.add("refill");
+        fleet.wipe("replica-0");
+        fleet.rest();
+        try (Snapshot snapshot =
+                fleet.stores.get("replica-0").pin(fleet.chain.getLast().hash())) {
+            Stores.waiting(() -> fleet.chain.forEach(block -> snapshot.block(block.height())))
+                    .run();
+            long before = fleet.bucket.reads();
+            snapshot.prefetchEthereum(0, Long.MAX_VALUE);
+            Stores.waiting(() -> fleet.chain.forEach(block ->
+                            assertThat(snapshot.ethereum(block.header())).isEqualTo(block.ethereum())))
+                    .run();
+            return fleet.bucket.reads() - before;
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void noFaultGivesAWrongAnswer(long seed) {
         new Faults().accept(folder, seed);

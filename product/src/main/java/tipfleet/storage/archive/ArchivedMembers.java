@@ -1,0 +1,80 @@
+package tipfleet.storage.archive;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.ChecksummedFrames;
+
+/**
+ * Copies of the final blocks' {@code ethereum} members, in <i>bundles</i> of neighbouring heights, so that a search of logs
+ * need not open every block's file. A bundle is named by its last height. Each member is filed under its block's digest, and
+ * whatever a bundle lacks is read from that file, so no answer rests on one.
+ */
+public final class ArchivedMembers {
+    /** A larger member is left out, which bounds a bundle at 64 KiB a block. */
+    private static final int LARGEST_MEMBER_BYTES = 64 << 10;
+
+    private final ObjectStore archive;
+
+    /** The members by their blocks' digests. */
+    public record Bundle(long firstHeight, Map<Hash, Bytes> members) {}
+
+    /** Gives a block's stored member. */
+    @FunctionalInterface
+    public interface Source {
+        Bytes member(BlockInfo block) throws IOException;
+    }
+
+    public ArchivedMembers(ObjectStore archive) {
+        this.archive = archive;
+    }
+
+    /** Uploads the bundle of these consecutive blocks, and returns its size. */
+    public int upload(List<BlockInfo> blocks, Source source, Duration timeout) throws IOException {
+        List<byte[]> frames = new ArrayList<>();
+        frames.add(ByteBuffer.allocate(Long.BYTES)
+                .putLong(blocks.getFirst().height())
+                .array());
+        for (BlockInfo block : blocks) {
+            Bytes member = source.member(block);
+            if (member.length() <= LARGEST_MEMBER_BYTES) {
+                frames.add(ByteBuffer.allocate(Hash.BYTES + member.length())
+                        .put(block.digest().toBytes())
+                        .put(member.array())
+                        .array());
+            }
+        }
+        byte[] bundle = ChecksummedFrames.frame(frames.toArray(byte[][]::new));
+        archive.put(key(blocks.getLast().height()), bundle, timeout);
+        return bundle.length;
+    }
+
+    /** All that is sound of the bundle that ends at that height. One that is missing is empty, and begins at height 0. */
+    public Bundle read(long lastHeight, Duration timeout) throws ArchiveAwayException {
+        List<byte[]> frames = ChecksummedFrames.scan(
+                        archive.get(key(lastHeight), timeout).orElse(new byte[0]))
+                .payloads();
+        if (frames.isEmpty() || frames.getFirst().length != Long.BYTES) {
+            return new Bundle(0, Map.of());
+        }
+        Map<Hash, Bytes> members = new HashMap<>();
+        for (byte[] frame : frames.subList(1, frames.size())) {
+            ByteBuffer in = ByteBuffer.wrap(frame);
+            members.put(Hash.of(Bytes.read(in, Hash.BYTES).array()), Bytes.read(in, in.remaining()));
+        }
+        return new Bundle(
+                Math.min(lastHeight, ByteBuffer.wrap(frames.getFirst()).getLong()), members);
+    }
+
+    private static String key(long lastHeight) {
+        return "members/1/" + HexFormat.of().toHexDigits(lastHeight);
+    }
+}
