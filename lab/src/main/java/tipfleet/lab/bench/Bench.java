@@ -1,5 +1,7 @@
 package tipfleet.lab.bench;
 
+import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -7,7 +9,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
@@ -56,9 +57,10 @@ public final class Bench {
                     "Starting %d replicas in %s, which will grow to about %s%nLedger: %s%n",
                     settings.replicas(), scratch.directory(), Units.formatBytes(diskBytes()), settings.ledger());
             var shape = FleetSettings.onFreePorts(scratch.directory(), settings.replicas(), COORDINATORS)
-                    .with(Role.REPLICA, settings.replicaArguments().toArray(String[]::new));
+                    .with(Role.REPLICA, settings.replicaArguments().toArray(String[]::new))
+.withGateway();
             var log = new PublishLog(results.andThen(meter::notePublished), null);
-            try (var fleet = LocalFleet.start(shape);
+            try (var fleet = LocalFleet.start(shape, node -> node.role() != Role.GATEWAY);
                     var api = new ApiClient(fleet.credentials());
                     var publisher = Publisher.start(
                             settings.ledger(), new FeedDestination(api, fleet.feedUrls()), Publisher.ENDLESS, log)) {
@@ -80,9 +82,9 @@ public final class Bench {
             LoadReport report = meter.measure(ledger, urls, settings.workload(), progress);
             out.print(ReportText.of(report));
             boolean nodesLasted = reportDeadNodes(fleet);
-            OptionalLong oneCore = settings.search().steps() > 0 && nodesLasted
-                    ? OptionalLong.of(new OneCorePhase(settings, meter, ledger, out).run(replicas, admin))
-                    : OptionalLong.empty();
+            OneCorePhase.Rates oneCore = settings.search().steps() > 0 && nodesLasted
+                    ? new OneCorePhase(settings, meter, ledger, out).run(replicas, fleet.nodes(Role.GATEWAY).getFirst(), admin)
+                    : null;
             if (publisher.finished().isDone()) {
                 publisher.await();
             }
@@ -93,7 +95,7 @@ public final class Bench {
 
     private boolean reportDeadNodes(LocalFleet fleet) throws IOException {
         List<LocalNode> dead =
-                fleet.nodes().stream().filter(node -> !node.isAlive()).toList();
+                fleet.startedNodes().stream().filter(node -> !node.isAlive()).toList();
         for (LocalNode node : dead) {
             List<String> lines = Files.readAllLines(node.log());
             out.printf("%s died with status %d; its log ends:%n", node, node.exitStatus());
@@ -102,22 +104,24 @@ public final class Bench {
         return dead.isEmpty();
     }
 
-    private void printNumbers(LoadReport.Summary fleet, OptionalLong oneCore) {
+    private void printNumbers(LoadReport.Summary fleet, OneCorePhase.@Nullable Rates oneCore) {
         out.printf(
                 Locale.ROOT,
                 """
 
+                requests/s on one core behind a gateway: %s
                 every answer right: %s
                 wait, p99 in the worst 10 s: %.2f ms
                 tip lag: p50 %.0f ms, p99 %.0f ms, with %.2f%% of replicas serving
                 requests/s on one core: %s
                 """,
-                meter.everyAnswerRight() ? "yes" : "NO",
+                oneCore == null ? "not measured" : Long.toString(oneCore.behindGateway()),
+meter.everyAnswerRight() ? "yes" : "NO",
                 fleet.worstP99().millis(),
                 fleet.tipLag().p50Millis(),
                 fleet.tipLag().p99Millis(),
                 fleet.servingPercent(),
-                oneCore.isPresent() ? Long.toString(oneCore.getAsLong()) : "not measured");
+                oneCore == null ? "not measured" : Long.toString(oneCore.direct()));
     }
 
     private Duration fleetTime() {

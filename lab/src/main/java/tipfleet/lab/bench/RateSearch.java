@@ -2,15 +2,19 @@ package tipfleet.lab.bench;
 
 /** Closes in on the highest rate that passes: it doubles or halves until it has both bounds, then bisects. */
 final class RateSearch {
-    private static final long FIRST_RATE = 10_000;
     private static final long GRAIN = 100;
 
+    private final long firstRate;
     private long highestPassed;
     private long lowestFailed = Long.MAX_VALUE;
 
+    RateSearch(long firstRate) {
+        this.firstRate = firstRate;
+    }
+
     long nextRate() {
         if (lowestFailed == Long.MAX_VALUE) {
-            return Math.max(FIRST_RATE, 2 * highestPassed);
+            return Math.max(firstRate, 2 * highestPassed);
         }
         return Math.max(GRAIN, (highestPassed + lowestFailed) / 2 / GRAIN * GRAIN);
     }

@@ -1,5 +1,7 @@
 package tipfleet.lab.fleet;
 
+import java.util.function.Predicate;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -44,10 +46,15 @@ public final class LocalFleet implements AutoCloseable {
 
     /** Creates or resumes the fleet, and returns once every node listens. */
     public static LocalFleet start(FleetSettings settings) throws IOException, InterruptedException {
+        return start(settings, _ -> true);
+    }
+
+    /** The same, but leaves it to the caller to start the nodes that are not chosen. */
+    public static LocalFleet start(FleetSettings settings, Predicate<LocalNode> chosen) throws IOException, InterruptedException {
         LocalFleet fleet = open(settings);
         boolean started = false;
         try {
-            fleet.startAll();
+            fleet.startAll(chosen);
             started = true;
             return fleet;
         } finally {
@@ -87,17 +94,21 @@ public final class LocalFleet implements AutoCloseable {
 
     /** Starts every node of a fleet that was opened, and returns once they all listen. */
     public void startAll() throws IOException, InterruptedException {
+        startAll(_ -> true);
+    }
+
+    private void startAll(Predicate<LocalNode> chosen) throws IOException, InterruptedException {
         synchronized (this) {
             if (!closed) {
-                nodes.forEach(LocalNode::start);
+                nodes.stream().filter(chosen).forEach(LocalNode::start);
             }
         }
         awaitListening();
     }
 
-    /** Waits until every node listens, and then writes fleet.json. */
+    /** Waits until every node that has been started listens, and then writes fleet.json. */
     public void awaitListening() throws IOException, InterruptedException {
-        for (LocalNode node : nodes) {
+        for (LocalNode node : startedNodes()) {
             node.awaitListening();
         }
         file().write(settings.directory());
@@ -108,7 +119,7 @@ public final class LocalFleet implements AutoCloseable {
         return new FleetFile(
                 FleetFile.VERSION,
                 credentials.secret(),
-                nodes.stream().map(LocalNode::describe).toList());
+                startedNodes().stream().map(LocalNode::describe).toList());
     }
 
     public FleetSettings settings() {
@@ -121,6 +132,11 @@ public final class LocalFleet implements AutoCloseable {
 
     public List<LocalNode> nodes() {
         return List.copyOf(nodes);
+    }
+
+    /** Those that have ever been started, alive or not. */
+    public List<LocalNode> startedNodes() {
+        return nodes.stream().filter(LocalNode::wasStarted).toList();
     }
 
     public List<LocalNode> nodes(Role role) {

@@ -58,6 +58,10 @@ public final class LocalNode {
         return started().pid();
     }
 
+    boolean wasStarted() {
+        return process != null;
+    }
+
     public boolean isAlive() {
         Process current = process;
         return current != null && current.isAlive();

@@ -9,7 +9,7 @@ class RateSearchTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1_500, 9_000, 20_000, 27_300, 66_000})
     void sixStepsComeCloseToTheCapacityAndNeverOverstateIt(long capacity) {
-        var search = new RateSearch();
+        var search = new RateSearch(10_000);
 
         for (int step = 0; step < 6; step++) {
             search.note(search.nextRate(), search.nextRate() <= capacity);

@@ -29,6 +29,7 @@ class LoadIT {
 
         assertThat(bench.status()).as(bench.out() + bench.err()).isZero();
         assertThat(bench.out()).containsPattern("""
+                requests/s on one core behind a gateway: [0-9]+
                 every answer right: yes
                 wait, p99 in the worst 10 s: [0-9.]+ ms
                 tip lag: p50 \\S+ ms, p99 \\S+ ms, with [0-9.]+% of replicas serving
