@@ -1,7 +1,5 @@
 package tipfleet.lab.bench;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -10,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
@@ -58,7 +57,7 @@ public final class Bench {
                     settings.replicas(), scratch.directory(), Units.formatBytes(diskBytes()), settings.ledger());
             var shape = FleetSettings.onFreePorts(scratch.directory(), settings.replicas(), COORDINATORS)
                     .with(Role.REPLICA, settings.replicaArguments().toArray(String[]::new))
-.withGateway();
+                    .withGateway();
             var log = new PublishLog(results.andThen(meter::notePublished), null);
             try (var fleet = LocalFleet.start(shape, node -> node.role() != Role.GATEWAY);
                     var api = new ApiClient(fleet.credentials());
@@ -83,7 +82,8 @@ public final class Bench {
             out.print(ReportText.of(report));
             boolean nodesLasted = reportDeadNodes(fleet);
             OneCorePhase.Rates oneCore = settings.search().steps() > 0 && nodesLasted
-                    ? new OneCorePhase(settings, meter, ledger, out).run(replicas, fleet.nodes(Role.GATEWAY).getFirst(), admin)
+                    ? new OneCorePhase(settings, meter, ledger, out)
+                            .run(replicas, fleet.nodes(Role.GATEWAY).getFirst(), admin)
                     : null;
             if (publisher.finished().isDone()) {
                 publisher.await();
@@ -116,7 +116,7 @@ public final class Bench {
                 requests/s on one core: %s
                 """,
                 oneCore == null ? "not measured" : Long.toString(oneCore.behindGateway()),
-meter.everyAnswerRight() ? "yes" : "NO",
+                meter.everyAnswerRight() ? "yes" : "NO",
                 fleet.worstP99().millis(),
                 fleet.tipLag().p50Millis(),
                 fleet.tipLag().p99Millis(),

@@ -49,7 +49,9 @@ final class OneCorePhase {
 
     static Duration expectedTime(BenchSettings.Search search) {
         Duration step = search.stepTime().plus(SETTLING).plus(BETWEEN_STEPS);
-        return search.steps() == 0 ? Duration.ZERO : step.multipliedBy(search.steps() + gatewaySteps(search) + 2L * WARM_UP_STEPS);
+        return search.steps() == 0
+                ? Duration.ZERO
+                : step.multipliedBy(search.steps() + gatewaySteps(search) + 2L * WARM_UP_STEPS);
     }
 
     /** The replicas beyond the first two are drained and stopped, and their data deleted. */
@@ -68,7 +70,8 @@ final class OneCorePhase {
         long direct = highestRate(pinned, FIRST_DIRECT_RATE, search.steps());
 
         out.printf("Starting a gateway in front of %s%n", pinned);
-        gateway.start(process -> process.command().addAll(List.of("--urls", pinned.url().toString())));
+        gateway.start(process ->
+                process.command().addAll(List.of("--urls", pinned.url().toString())));
         gateway.awaitListening();
         return new Rates(direct, highestRate(gateway, FIRST_GATEWAY_RATE, gatewaySteps(search)));
     }

@@ -1,7 +1,5 @@
 package tipfleet.lab.fleet;
 
-import java.util.function.Predicate;
-
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -10,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import tipfleet.cli.FleetFounding;
 import tipfleet.coordinator.node.CoordinatorNode;
 import tipfleet.protocol.chain.Endpoint;
@@ -50,7 +49,8 @@ public final class LocalFleet implements AutoCloseable {
     }
 
     /** The same, but leaves it to the caller to start the nodes that are not chosen. */
-    public static LocalFleet start(FleetSettings settings, Predicate<LocalNode> chosen) throws IOException, InterruptedException {
+    public static LocalFleet start(FleetSettings settings, Predicate<LocalNode> chosen)
+            throws IOException, InterruptedException {
         LocalFleet fleet = open(settings);
         boolean started = false;
         try {

@@ -26,6 +26,7 @@ public final class DiskWatch {
     private static final int MEMORY_POINTS = -1;
     private static final int COLD_SCORE = 40;
     private static final int HIGHEST_SCORE = 100;
+    private static final int SECTORS_PER_PAGE = 8;
 
     private static final int RUSAGE_THREAD = 1;
     private static final int RUSAGE_BYTES = 144;
@@ -36,7 +37,7 @@ public final class DiskWatch {
     private final LongSupplier diskReads;
     private final AtomicInteger score = new AtomicInteger();
 
-    /** @param diskReads a count that rises when the calling thread reads from a disk */
+    /** @param diskReads how many sectors the calling thread has read from disks */
     public DiskWatch(LongSupplier diskReads) {
         this.diskReads = diskReads;
     }
@@ -50,14 +51,33 @@ public final class DiskWatch {
     }
 
     public <T> T watch(Supplier<T> query) {
-        if (ThreadLocalRandom.current().nextInt(SAMPLE_ONE_IN) != 0) {
+        if (!isSampled()) {
             return query.get();
         }
         long before = diskReads.getAsLong();
         T result = query.get();
-        int points = diskReads.getAsLong() == before ? MEMORY_POINTS : DISK_POINTS;
-        score.accumulateAndGet(points, (sum, more) -> Math.clamp(sum + more, 0, HIGHEST_SCORE));
+        add(diskReads.getAsLong() == before ? MEMORY_POINTS : DISK_POINTS);
         return result;
+    }
+
+    /** Watches reads that are made ahead for so many queries, which will then seem to find everything in memory. */
+    public void watchAhead(int queries, Runnable reads) {
+        if (!isSampled()) {
+            reads.run();
+            return;
+        }
+        long before = diskReads.getAsLong();
+        reads.run();
+        long pages = Math.ceilDiv(diskReads.getAsLong() - before, SECTORS_PER_PAGE);
+        add((int) Math.min(queries, pages) * (DISK_POINTS - MEMORY_POINTS));
+    }
+
+    private static boolean isSampled() {
+        return ThreadLocalRandom.current().nextInt(SAMPLE_ONE_IN) == 0;
+    }
+
+    private void add(int points) {
+        score.accumulateAndGet(points, (sum, more) -> Math.clamp(sum + more, 0, HIGHEST_SCORE));
     }
 
     private static long sectorsRead() {

@@ -1,9 +1,18 @@
 package tipfleet.serving.answer;
 
+import java.util.List;
+import tipfleet.protocol.ledger.Hash;
+
 /** What stands behind a port on one event loop: a replica's own snapshots, or a gateway's replicas. */
 public interface Backend {
+    /** What this many calls read stays in the processor's caches until the last of them is answered. */
+    int PREFETCHED_CALLS = 32;
+
     /** Answers from a block that was the tip at some moment after this was called (P2), or refuses in bounded time. */
     void answer(Call call, Recipient recipient);
+
+    /** Says that these calls, one to {@link #PREFETCHED_CALLS}, are about to be answered from that tip. */
+    default void prefetch(long epoch, Hash block, List<Call> calls) {}
 
     /** Whether a query would be answered now. */
     boolean ready();

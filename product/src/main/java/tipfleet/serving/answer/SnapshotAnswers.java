@@ -16,7 +16,9 @@ import tipfleet.serving.admission.Workers;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.AnswerCache;
 import tipfleet.serving.api.Bodies;
+import tipfleet.serving.api.Queries;
 import tipfleet.serving.api.Route;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.NotCoveredException;
 
 /**
@@ -40,6 +42,7 @@ final class SnapshotAnswers {
     private final EventLoop loop;
     private final Bodies bodies = new Bodies();
     private final AnswerCache<Tip> cache = new AnswerCache<>();
+    private final Prefetcher ahead = new Prefetcher();
     private final LoopMeter meter = new LoopMeter();
     private final Set<OffloadedCall> offloaded = new LinkedHashSet<>();
     private boolean sweepScheduled;
@@ -60,6 +63,16 @@ final class SnapshotAnswers {
             offload(source.readers, call, admitted, recipient, deadlineNanos);
         } else {
             tryOnLoop(call, admitted, recipient, deadlineNanos, MOST_ARRIVALS);
+        }
+    }
+
+    /** Makes these calls cheaper to answer, if that comes next. A single look-up has nothing to overlap with. */
+    void prefetch(List<Call> calls, Admitted admitted) {
+        if ((calls.size() > 1 || calls.getFirst().route() instanceof Route.Balances) && !source.disk.isCold()) {
+            source.disk.watchAhead(
+                    calls.size(),
+                    () -> ahead.run(
+                            () -> calls.forEach(call -> Queries.prefetch(call.route(), admitted.snapshot(), ahead))));
         }
     }
 

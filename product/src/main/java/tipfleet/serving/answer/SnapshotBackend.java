@@ -62,6 +62,15 @@ public final class SnapshotBackend implements Backend {
     }
 
     @Override
+    public void prefetch(long epoch, Hash block, List<Call> calls) {
+        try (Admitted admitted = gate.tryAdmit(epoch, block)) {
+            if (admitted != null) {
+                answers.prefetch(calls, admitted);
+            }
+        }
+    }
+
+    @Override
     public void release() {
         answers.release();
     }
@@ -85,7 +94,11 @@ public final class SnapshotBackend implements Backend {
     private void apply(Admission admission, List<Waiting> batch, long askedNanos) {
         try {
             source.metrics.waitedForGate(batch.size(), System.nanoTime() - askedNanos);
-            for (Waiting waiting : batch) {
+            for (int i = 0; i < batch.size(); i++) {
+                if (i % PREFETCHED_CALLS == 0 && admission instanceof Admitted admitted) {
+                    answers.prefetch(callsFrom(batch, i), admitted);
+                }
+                Waiting waiting = batch.get(i);
                 Admission decision = rounds.refusesNext() ? Refusals.OVERLOADED : admission;
                 if (decision instanceof Refused refused) {
                     waiting.recipient().refused(refused);
@@ -97,6 +110,14 @@ public final class SnapshotBackend implements Backend {
         } finally {
             unpin(admission);
         }
+    }
+
+    private static List<Call> callsFrom(List<Waiting> batch, int first) {
+        List<Call> calls = new ArrayList<>();
+        for (int i = first; i < batch.size() && calls.size() < PREFETCHED_CALLS; i++) {
+            calls.add(batch.get(i).call());
+        }
+        return calls;
     }
 
     private static void unpin(Admission admission) {

@@ -12,6 +12,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.Cursor.ListName;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.ethereum.JsonSpan;
 import tipfleet.storage.ethereum.TransactionMember;
 import tipfleet.storage.history.OverlappedReads;
@@ -63,6 +64,19 @@ public final class Queries {
                         block -> bodies.accounts(tip, accounts(addresses, block, snapshot), shown(asOf, block)));
             case Route.History page -> history(page, snapshot);
         };
+    }
+
+    /** Follows the look-ups that the common queries will make. */
+    public static void prefetch(Route route, Snapshot snapshot, Prefetcher ahead) {
+        switch (route) {
+            case Route.TransactionByHash query -> snapshot.prefetchTransaction(query.hash(), ahead);
+            case Route.Receipt query -> snapshot.prefetchTransaction(query.hash(), ahead);
+            case Route.Balance query when query.asOf() == null -> snapshot.prefetchAccount(query.address(), ahead);
+            case Route.Balances query
+            when query.asOf() == null -> query.addresses().forEach(address -> snapshot.prefetchAccount(address, ahead));
+            case Route.History query when query.cursor() == null -> snapshot.prefetchHistory(query.address(), ahead);
+            default -> {}
+        }
     }
 
     private Answer withBlock(BlockId id, Admitted at, Function<BlockHeader, Answer> answer) {

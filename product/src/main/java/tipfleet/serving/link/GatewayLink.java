@@ -14,6 +14,8 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
@@ -151,13 +153,24 @@ final class GatewayLink extends LinkFrames.Reader {
 
     private void serve() {
         flushDue = true;
-        while (!arrived.isEmpty() && channel.isWritable()) {
+        for (int served = 0; !arrived.isEmpty() && channel.isWritable(); served++) {
+            if (served % Backend.PREFETCHED_CALLS == 0) {
+                prefetch();
+            }
             LinkCall next = arrived.remove();
             if (next.waiting) {
                 replica.answers.answerAt(channel.eventLoop(), next.epoch, next.block, next.call, next);
             }
         }
         flush();
+    }
+
+    private void prefetch() {
+        List<Call> next = new ArrayList<>();
+        for (var each = arrived.iterator(); each.hasNext() && next.size() < Backend.PREFETCHED_CALLS; ) {
+            next.add(each.next().call);
+        }
+        backend.prefetch(arrived.element().epoch, arrived.element().block, next);
     }
 
     private void writeRefusal(int id, Refused refused) {

@@ -109,7 +109,11 @@ public final class BlockFile {
         return EncodedTransaction.read(frames, position);
     }
 
-    /** The same, decoded. */
+    public void prefetchTransaction(int position, Prefetcher ahead) {
+        EncodedTransaction.prefetch(frames, position, ahead);
+    }
+
+    /** The transaction at a position that an index gave, decoded. */
     public <T> T transaction(int position, TransactionMapper<T> mapper) throws IOException {
         return map(transaction(position), mapper);
     }

@@ -39,4 +39,13 @@ public sealed interface BlockIndex permits Format1Index, Format2Index {
     boolean visitHistory(Key address, int before, HistoryVisitor visitor) throws IOException;
 
     AccountCursor accounts();
+
+    /** What {@link #account} searches. */
+    KeyIndex accountKeys();
+
+    /** What {@link #transaction} searches. */
+    KeyIndex transactionKeys();
+
+    /** What {@link #visitHistory} searches. */
+    KeyIndex historyKeys();
 }

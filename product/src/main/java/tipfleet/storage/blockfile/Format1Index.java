@@ -64,6 +64,21 @@ final class Format1Index implements BlockIndex {
     }
 
     @Override
+    public KeyIndex accountKeys() {
+        return accounts;
+    }
+
+    @Override
+    public KeyIndex transactionKeys() {
+        return transactions;
+    }
+
+    @Override
+    public KeyIndex historyKeys() {
+        return history;
+    }
+
+    @Override
     public AccountCursor accounts() {
         Table.Cursor entry = accounts.cursor();
         return new AccountCursor() {

@@ -67,6 +67,21 @@ final class Format2Index implements BlockIndex {
     }
 
     @Override
+    public KeyIndex accountKeys() {
+        return accounts;
+    }
+
+    @Override
+    public KeyIndex transactionKeys() {
+        return transactions;
+    }
+
+    @Override
+    public KeyIndex historyKeys() {
+        return accounts;
+    }
+
+    @Override
     public AccountCursor accounts() {
         Table.Cursor entry = accounts.cursor();
         return new AccountCursor() {

@@ -1,6 +1,7 @@
 package tipfleet.storage.blockfile;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import tipfleet.protocol.ledger.Transaction;
  * bucket count | each bucket's first entry, and the end of the last | entries: tag (2), position (4) | filter
  * </pre>
  */
-final class HashIndex {
+final class HashIndex implements KeyIndex {
     /** Entry, share of a bucket, and share of the filter. */
     static final int MOST_BYTES_PER_TRANSACTION = 9;
 
@@ -24,6 +25,7 @@ final class HashIndex {
 
     private final FrameReader frames;
     private final ByteBuffer bytes;
+    private final MemorySegment memory;
     private final int buckets;
 
     /** A look-up asks every recent block, and all but one say no. This says so with one cache miss and no branches. */
@@ -32,6 +34,7 @@ final class HashIndex {
     HashIndex(FrameReader frames, ByteBuffer bytes) {
         this.frames = frames;
         this.bytes = bytes;
+        memory = MemorySegment.ofBuffer(bytes.clear());
         buckets = bytes.getInt(0);
         filter = new Filter(bytes.position(entryAt(buckets, firstEntry(buckets))));
     }
@@ -64,24 +67,56 @@ final class HashIndex {
         return frames.end();
     }
 
+    @Override
+    public Filter filter() {
+        return filter;
+    }
+
     @Nullable
     EncodedTransaction find(Key hash) throws IOException {
         return filter.mayContain(hash.fingerprint()) ? search(hash) : null;
+    }
+
+    @Override
+    public void prefetch(Key hash, Prefetcher ahead) {
+        long salted = salted(frames.salt(), hash.fingerprint());
+        int bucket = bucket(salted, buckets);
+        ahead.touch(memory, (1L + bucket) * Integer.BYTES, 2 * Integer.BYTES);
+        ahead.then(() -> {
+            int start = entryAt(buckets, firstEntry(bucket));
+            int end = entryAt(buckets, firstEntry(bucket + 1));
+            ahead.touch(memory, start, end - start);
+            ahead.then(() -> {
+                int at = nextTagged(start, end, salted);
+                if (at < end) {
+                    EncodedTransaction.prefetch(frames, bytes.getInt(at + Short.BYTES), ahead);
+                }
+            });
+        });
     }
 
     private @Nullable EncodedTransaction search(Key hash) throws IOException {
         long salted = salted(frames.salt(), hash.fingerprint());
         int bucket = bucket(salted, buckets);
         int end = entryAt(buckets, firstEntry(bucket + 1));
-        for (int at = entryAt(buckets, firstEntry(bucket)); at < end; at += ENTRY_BYTES) {
-            if (bytes.getShort(at) == (short) salted) {
-                EncodedTransaction candidate = EncodedTransaction.read(frames, bytes.getInt(at + Short.BYTES));
-                if (hash.is(candidate.hash())) {
-                    return candidate;
-                }
+        for (int at = nextTagged(entryAt(buckets, firstEntry(bucket)), end, salted);
+                at < end;
+                at = nextTagged(at + ENTRY_BYTES, end, salted)) {
+            EncodedTransaction candidate = EncodedTransaction.read(frames, bytes.getInt(at + Short.BYTES));
+            if (hash.is(candidate.hash())) {
+                return candidate;
             }
         }
         return null;
+    }
+
+    /** The first entry from there on that has the hash's tag, or else the end. */
+    private int nextTagged(int from, int end, long salted) {
+        int at = from;
+        while (at < end && bytes.getShort(at) != (short) salted) {
+            at += ENTRY_BYTES;
+        }
+        return at;
     }
 
     private int firstEntry(int bucket) {

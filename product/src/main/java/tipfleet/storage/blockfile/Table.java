@@ -1,6 +1,7 @@
 package tipfleet.storage.blockfile;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key is a name (a hash or an address) and, in format 1's history table, a suffix.
  */
-final class Table {
+final class Table implements KeyIndex {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    /** In pages, for a full-size block of random addresses. */
+    private static final int USUAL_GUESS_ERROR = 6;
 
     private final FrameReader frames;
     private final int nameBytes;
@@ -27,6 +31,7 @@ final class Table {
     /** The page count, each page's position and the end of the last, each page's first key, and the filter. */
     private final ByteBuffer directory;
 
+    private final MemorySegment directoryMemory;
     private final Filter filter;
 
     Table(FrameReader frames, int directoryPosition, int nameBytes, int keyBytes, IntFunction<ByteBuffer> memory)
@@ -36,6 +41,7 @@ final class Table {
         this.keyBytes = keyBytes;
         ByteBuffer checked = frames.read(directoryPosition, TableWriter.PAGE_BYTES);
         directory = memory.apply(checked.remaining()).put(checked);
+        directoryMemory = MemorySegment.ofBuffer(directory.clear());
         pageCount = directory.getInt(0);
         filter = new Filter(directory.position(firstKeyAt(pageCount)));
     }
@@ -64,6 +70,23 @@ final class Table {
         return new Cursor();
     }
 
+    @Override
+    public Filter filter() {
+        return filter;
+    }
+
+    @Override
+    public void prefetch(Key name, Prefetcher ahead) {
+        int guess = guessPage(name.bytes());
+        int near = Math.max(0, guess - USUAL_GUESS_ERROR);
+        ahead.touch(directoryMemory, firstKeyAt(near), 2 * USUAL_GUESS_ERROR * keyBytes);
+        ahead.touch(directoryMemory, (1L + near) * Integer.BYTES, 2 * USUAL_GUESS_ERROR * Integer.BYTES);
+        ahead.then(() -> {
+            int page = pageFor(name.bytes());
+            frames.prefetch(pagePosition(page), pagePosition(page + 1) - pagePosition(page), ahead);
+        });
+    }
+
     boolean mayContain(Key name) {
         return filter.mayContain(name.fingerprint());
     }
@@ -79,7 +102,7 @@ final class Table {
     /** Keys are whole numbers of ints. */
     private boolean startsAtOrBefore(int page, ByteBuffer key) {
         int start = firstKeyAt(page);
-        for (int at = 0; at < keyBytes; at += Integer.BYTES) {
+        for (int at = 0; at < key.capacity(); at += Integer.BYTES) {
             int order = Integer.compareUnsigned(directory.getInt(start + at), key.getInt(at));
             if (order != 0) {
                 return order < 0;
@@ -93,18 +116,13 @@ final class Table {
     }
 
     /** The last page that starts at or before the key, or else the first page. */
-    private int pageFor(ByteBuffer key) {
-        int low = 0;
-        int high = pageCount - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (startsAtOrBefore(middle, key)) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return low;
+    private int pageFor(byte[] key) throws IOException {
+        ByteBuffer words = ByteBuffer.wrap(key);
+        return EvenSearch.lastPassing(pageCount, guessPage(key), page -> startsAtOrBefore(page, words));
+    }
+
+    private int guessPage(byte[] key) {
+        return (int) Math.unsignedMultiplyHigh((long) WORD.get(key, 0), pageCount);
     }
 
     /** A place in the table. Its entry may be read after a move that returned true. */
@@ -131,10 +149,9 @@ final class Table {
 
         /** Moves to the first entry at or after the key. */
         boolean seek(byte[] key) throws IOException {
-            ByteBuffer words = ByteBuffer.wrap(key);
-            boolean valid = load(pageFor(words));
+            boolean valid = load(pageFor(key));
             // The first word decides nearly every comparison.
-            long head = words.getLong(0);
+            long head = (long) WORD.get(key, 0);
             while (valid && Long.compareUnsigned((long) WORD.get(bytes, at), head) < 0) {
                 valid = next();
             }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.run.MappedFile;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartReader;
@@ -55,13 +56,20 @@ final class LocalPart {
         }
         try {
             use.with(now.reader());
-            now.file().raiseFault();
+            Prefetcher.raiseFault();
             return true;
         } catch (InternalError | IndexOutOfBoundsException e) {
             throw new DamagedFileException(part + " cannot be read: " + e);
         } finally {
             now.file().release();
         }
+    }
+
+    /** Its reader until the prefetcher has finished. Null if it has not been read yet, or has been deleted. */
+    @Nullable
+    PartReader readerFor(Prefetcher ahead) {
+        Open now = open;
+        return now != null && now.file().tryRetainFor(ahead) ? now.reader() : null;
     }
 
     /**

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -27,7 +28,9 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.run.Part;
+import tipfleet.storage.run.PartReader;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.Search;
@@ -93,6 +96,26 @@ final class LocalRuns implements AutoCloseable {
             }
         }
         return top;
+    }
+
+    /** Follows a search for the newest entry at that point. */
+    void prefetch(RunKind kind, long point, Prefetcher ahead) {
+        List<PartReader> readers = new ArrayList<>();
+        for (Held held : heldRuns(kind)) {
+            LocalPart part = held.parts().get(held.run().partIndex(point));
+            PartReader reader = part == null ? null : part.readerFor(ahead);
+            if (reader != null) {
+                reader.prefetchFilter(point, ahead);
+                readers.add(reader);
+            }
+        }
+        ahead.then(() -> {
+            for (PartReader reader : readers) {
+                if (reader.prefetchEntry(point, ahead)) {
+                    return;
+                }
+            }
+        });
     }
 
     @Nullable

@@ -11,8 +11,10 @@ import java.util.function.Supplier;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunEntry;
+import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Search;
@@ -105,6 +107,11 @@ public final class SharedHistory implements AutoCloseable {
         return unsearchedTop < search.bottom()
                 ? found
                 : remote.finish(search, new Findings(found, unsearchedTop), catalog.get(), duties);
+    }
+
+    /** Follows a search for a key's newest entry, as far as it is on this disk. */
+    public void prefetch(RunKind kind, RunKey key, Prefetcher ahead) {
+        local.prefetch(kind, key.point(), ahead);
     }
 
     /** Answers a peer from this disk alone, as far down as it can. */

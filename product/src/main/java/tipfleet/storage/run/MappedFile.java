@@ -17,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import tipfleet.runtime.os.Libc;
 import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.blockfile.Prefetcher;
 
 /**
  * A file that is read through a mapping, by holders of a reference only. Unmapping under a reader would make the JVM
@@ -31,6 +32,7 @@ public final class MappedFile implements PartBytes {
     private final References references = new References();
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
+    private final Runnable release = this::release;
 
     /** The caller has its one reference. */
     public MappedFile(Path path) throws IOException {
@@ -60,23 +62,30 @@ public final class MappedFile implements PartBytes {
     public void read(long position, byte[] into) throws IOException {
         try {
             MemorySegment.copy(bytes, JAVA_BYTE, position, into, 0, into.length);
-            raiseFault();
+            Prefetcher.raiseFault();
         } catch (InternalError | IndexOutOfBoundsException e) {
             throw new DamagedFileException("the file cannot be read at byte " + position);
         }
     }
 
-    /** It may raise {@link InternalError}, at once or up to the next {@link #raiseFault}. */
+    /** It may raise {@link InternalError}, at once or up to the next {@link Prefetcher#raiseFault}. */
     @Override
     public long word(long position) {
         return bytes.get(WORD, position);
     }
 
-    /**
-     * When the file has been cut short or the disk fails, HotSpot abandons the access and raises {@link InternalError} at
-     * some later point, in whatever code is running then. Returning from a native method is such a point.
-     */
-    public void raiseFault() {
-        boolean _ = Thread.holdsLock(this);
+    /** Holds a reference until the prefetcher has finished, unless the file is already unmapped. */
+    public boolean tryRetainFor(Prefetcher ahead) {
+        boolean retained = tryRetain();
+        if (retained) {
+            ahead.atEnd(release);
+        }
+        return retained;
+    }
+
+    /** Call it only after {@link #tryRetainFor}. */
+    @Override
+    public void prefetch(long position, int length, Prefetcher ahead) {
+        ahead.touch(bytes, position, length);
     }
 }

@@ -6,10 +6,15 @@ import java.util.List;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.blockfile.EvenSearch;
+import tipfleet.storage.blockfile.Prefetcher;
 
 /** Reads a part's file. Any thread may use it. It throws {@link DamagedFileException} rather than trust a bad byte. */
 public final class PartReader {
     private static final int SCAN_BYTES = 256 * 1024;
+
+    /** In pages, for a part of the usual size. */
+    private static final int USUAL_GUESS_ERROR = 12;
 
     private final Part part;
     private final Shards shards;
@@ -67,8 +72,31 @@ public final class PartReader {
         }
     }
 
+    public void prefetchFilter(long point, Prefetcher ahead) {
+        file.prefetch(layout.filterBlockAt(filterBlock(point)), PartLayout.FILTER_BLOCK_BYTES, ahead);
+    }
+
+    /** Follows the search for a key's newest entry, if it passes the filter. Returns whether it does. */
+    public boolean prefetchEntry(long point, Prefetcher ahead) throws IOException {
+        if (!mayContain(point)) {
+            return false;
+        }
+        int near = Math.max(0, guessPage(point) - USUAL_GUESS_ERROR);
+        file.prefetch(layout.directoryEntryAt(near), 2 * USUAL_GUESS_ERROR * PartLayout.DIRECTORY_ENTRY_BYTES, ahead);
+        ahead.then(() -> {
+            int page = pageBefore(point, Long.MAX_VALUE);
+            int start = checkedPosition(page);
+            file.prefetch(start, checkedPosition(page + 1) - start, ahead);
+        });
+        return true;
+    }
+
+    private int filterBlock(long point) {
+        return PartLayout.scale(point, part, layout.filterBlocks());
+    }
+
     private boolean mayContain(long point) throws IOException {
-        return filterHas(PartLayout.scale(point, part, layout.filterBlocks()), PartLayout.filterBits(point));
+        return filterHas(filterBlock(point), PartLayout.filterBits(point));
     }
 
     private boolean filterHas(int block, long bits) throws IOException {
@@ -92,28 +120,12 @@ public final class PartReader {
      * costs a longer scan, or to a page whose own entry is bad, which the cursor checks.
      */
     private int pageBefore(long point, long height) throws IOException {
+        return EvenSearch.lastPassing(layout.pageCount(), guessPage(point), page -> startsBefore(page, point, height));
+    }
+
+    private int guessPage(long point) {
         boolean inside = Long.compareUnsigned(point, part.firstPoint()) > 0;
-        int guess = inside ? PartLayout.scale(point, part, layout.pageCount()) : 0;
-        int low = 0;
-        int high = layout.pageCount();
-        for (int probe = guess, step = 4; probe > low && probe < high; step *= 2) {
-            if (startsBefore(probe, point, height)) {
-                low = probe;
-                probe += step;
-            } else {
-                high = probe;
-                probe -= step;
-            }
-        }
-        while (high - low > 1) {
-            int middle = (low + high) >>> 1;
-            if (startsBefore(middle, point, height)) {
-                low = middle;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return inside ? PartLayout.scale(point, part, layout.pageCount()) : 0;
     }
 
     private boolean startsBefore(int page, long point, long height) throws IOException {

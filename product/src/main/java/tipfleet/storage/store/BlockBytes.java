@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.storage.blockfile.Prefetcher;
 
 /**
  * Chooses how each read reaches its block file: small reads of the newest blocks by mapping, others by descriptor.
@@ -40,8 +41,17 @@ final class BlockBytes implements AutoCloseable {
         Hash hash = block.hash();
         long height = block.height();
         newestHeight.accumulateAndGet(height, Math::max);
-        return (position, into) ->
+        return new ByteSource() {
+            @Override
+            public void read(long position, byte[] into) throws IOException {
                 filesFor(newestHeight.get() - height, into.length).read(hash, position, into);
+            }
+
+            @Override
+            public void prefetch(long position, int length, Prefetcher ahead) {
+                mappings.prefetch(hash, position, length, ahead);
+            }
+        };
     }
 
     /** Call it after replacing or deleting the block's file. */

@@ -23,6 +23,7 @@ import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.NotCoveredException;
 
@@ -59,15 +60,23 @@ final class BlockFiles implements AutoCloseable {
             return archiveReader(block);
         }
         ByteSource local = open.of(block);
-        return new BlockFile(block, (position, into) -> {
-            try {
-                (isLocal(block) ? local : archived.apply(block)).read(position, into);
-            } catch (NoSuchFileException e) {
-                if (block.height() > sealed.get().catalog().topHeight()) {
-                    throw e;
+        return new BlockFile(block, new ByteSource() {
+            @Override
+            public void read(long position, byte[] into) throws IOException {
+                try {
+                    (isLocal(block) ? local : archived.apply(block)).read(position, into);
+                } catch (NoSuchFileException e) {
+                    if (block.height() > sealed.get().catalog().topHeight()) {
+                        throw e;
+                    }
+                    noteFailure(block, e);
+                    archived.apply(block).read(position, into);
                 }
-                noteFailure(block, e);
-                archived.apply(block).read(position, into);
+            }
+
+            @Override
+            public void prefetch(long position, int length, Prefetcher ahead) {
+                local.prefetch(position, length, ahead);
             }
         });
     }

@@ -14,10 +14,14 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.BlockIndex;
+import tipfleet.storage.blockfile.ChainFilters;
 import tipfleet.storage.blockfile.EncodedTransaction;
 import tipfleet.storage.blockfile.Key;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.run.References;
+import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.Search;
 
 /**
@@ -30,6 +34,9 @@ final class ChainSnapshot implements Snapshot {
     private final References pins = new References();
     private final BlockHeader header;
     private final IndexedBlock[] newestFirst;
+    private final ChainFilters transactionFilters;
+    private final ChainFilters accountFilters;
+    private final ChainFilters historyFilters;
     private final long finalHeight;
     private final WindowKeeper keeper;
     private final SealedHistory sealed;
@@ -45,6 +52,10 @@ final class ChainSnapshot implements Snapshot {
         this.keeper = keeper;
         this.header = header;
         this.newestFirst = chain.toArray(IndexedBlock[]::new);
+        List<BlockIndex> indexes = chain.stream().map(IndexedBlock::index).toList();
+        this.transactionFilters = new ChainFilters(indexes, BlockIndex::transactionKeys);
+        this.accountFilters = new ChainFilters(indexes, BlockIndex::accountKeys);
+        this.historyFilters = new ChainFilters(indexes, BlockIndex::historyKeys);
         this.finalHeight = finalHeight;
         this.sealed = sealed;
         this.files = files;
@@ -131,14 +142,15 @@ final class ChainSnapshot implements Snapshot {
     public @Nullable StoredTransaction transaction(Hash hash) {
         Key key = Key.of(hash);
         long sealedTop = sealedTop();
-        for (int i = 0, depth = depth(sealedTop); i < depth; i++) {
+        for (var places = transactionFilters.candidates(key, 0, depth(sealedTop)); places.hasNext(); ) {
+            IndexedBlock block = newestFirst[places.next()];
             try {
-                EncodedTransaction found = newestFirst[i].index().transaction(key);
+                EncodedTransaction found = block.index().transaction(key);
                 if (found != null) {
-                    return new StoredTransaction(newestFirst[i].info().header(), found.index(), found.decode());
+                    return new StoredTransaction(block.info().header(), found.index(), found.decode());
                 }
             } catch (IOException e) {
-                throw files.failed(newestFirst[i].info(), e);
+                throw files.failed(block.info(), e);
             }
         }
         return sealedTop < 0 ? null : sealed.transaction(hash, sealedTop);
@@ -148,14 +160,16 @@ final class ChainSnapshot implements Snapshot {
     public Account account(Address address, long height) {
         Key key = Key.of(address);
         long sealedTop = sealedTop();
-        for (int i = firstAtOrBelow(height), depth = depth(sealedTop); i < depth; i++) {
+        for (var places = accountFilters.candidates(key, firstAtOrBelow(height), depth(sealedTop));
+                places.hasNext(); ) {
+            IndexedBlock block = newestFirst[places.next()];
             try {
-                Account account = newestFirst[i].index().account(key, address);
+                Account account = block.index().account(key, address);
                 if (account != null) {
                     return account;
                 }
             } catch (IOException e) {
-                throw files.failed(newestFirst[i].info(), e);
+                throw files.failed(block.info(), e);
             }
         }
         return sealedTop < 0 ? Account.unknown(address) : sealed.account(address, Math.min(height, sealedTop));
@@ -179,8 +193,16 @@ final class ChainSnapshot implements Snapshot {
         Key key = Key.of(address);
         long sealedTop = sealedTop();
         int depth = Math.min(depth(sealedTop), firstAtOrBelow(afterHeight));
-        for (int i = firstAtOrBelow(beforeHeight); i < depth && page.room() > 0; i++) {
-            IndexedBlock block = newestFirst[i];
+        var places = historyFilters.candidates(key, firstAtOrBelow(beforeHeight), depth);
+        Prefetcher ahead = new Prefetcher();
+        for (int blocksRead = 0; page.room() > 0 && places.hasNext(); blocksRead++) {
+            int place = places.next();
+            if (blocksRead == 1) {
+                // The first block tells how busy the account is, and so how many more the page will need.
+                int blocks = Math.ceilDiv(page.room(), Math.max(1, limit - page.room()));
+                ahead.run(() -> historyFilters.prefetchEach(key, place, depth, blocks, ahead));
+            }
+            IndexedBlock block = newestFirst[place];
             int before = block.info().height() == beforeHeight ? beforeIndex : Search.WHOLE_BLOCK;
             try {
                 page.addFrom(block.info(), block.file(), block.index(), key, before);
@@ -188,11 +210,30 @@ final class ChainSnapshot implements Snapshot {
                 throw files.failed(block.info(), e);
             }
         }
+        ahead.run(() -> page.prefetch(ahead));
         long top = Math.min(beforeHeight, sealedTop);
         if (top >= 0 && top > afterHeight) {
             sealed.fill(page, address, top, top == beforeHeight ? beforeIndex : Search.WHOLE_BLOCK, afterHeight + 1);
         }
         page.read(files, wantsMore);
+    }
+
+    @Override
+    public void prefetchTransaction(Hash hash, Prefetcher ahead) {
+        transactionFilters.prefetch(
+                Key.of(hash), depth(sealedTop()), ahead, () -> sealed.prefetchTransaction(hash, ahead));
+    }
+
+    @Override
+    public void prefetchAccount(Address address, Prefetcher ahead) {
+        accountFilters.prefetch(
+                Key.of(address), depth(sealedTop()), ahead, () -> sealed.prefetch(RunKind.BALANCES, address, ahead));
+    }
+
+    @Override
+    public void prefetchHistory(Address address, Prefetcher ahead) {
+        historyFilters.prefetch(
+                Key.of(address), depth(sealedTop()), ahead, () -> sealed.prefetch(RunKind.HISTORY, address, ahead));
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.run.MappedFile;
 
 /** A block file that is open. It is closed once, and a later read throws {@link ClosedChannelException}. */
@@ -26,6 +27,13 @@ interface OpenFile extends ByteSource, Closeable {
                     file.read(position, into);
                 } finally {
                     file.release();
+                }
+            }
+
+            @Override
+            public void prefetch(long position, int length, Prefetcher ahead) {
+                if (file.tryRetainFor(ahead)) {
+                    file.prefetch(position, length, ahead);
                 }
             }
 

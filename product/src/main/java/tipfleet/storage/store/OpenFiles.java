@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.Prefetcher;
 
 /**
  * A bounded set of open block files. Any of them may be closed at any moment, and a reader then opens it again.
@@ -47,6 +48,14 @@ final class OpenFiles implements AutoCloseable {
             } catch (ClosedChannelException e) {
                 drop(block, file);
             }
+        }
+    }
+
+    /** It opens nothing. */
+    void prefetch(Hash block, long position, int length, Prefetcher ahead) {
+        OpenFile file = files.get(block);
+        if (file != null) {
+            file.prefetch(position, length, ahead);
         }
     }
 

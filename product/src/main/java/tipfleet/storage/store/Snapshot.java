@@ -9,6 +9,7 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.history.SlowReads;
@@ -99,6 +100,14 @@ public interface Snapshot extends AutoCloseable {
         history(address, beforeHeight, beforeIndex, limit, page::add);
         return page;
     }
+
+    /** Follows what {@link #transaction} will read. Like the next two, it changes no result and asks no other machine. */
+    default void prefetchTransaction(Hash hash, Prefetcher ahead) {}
+
+    default void prefetchAccount(Address address, Prefetcher ahead) {}
+
+    /** Follows the start of a first page. */
+    default void prefetchHistory(Address address, Prefetcher ahead) {}
 
     /** Takes one more pin, unless the last one is already gone. Each pin needs its own {@link #close}. */
     boolean tryRetain();

@@ -10,6 +10,7 @@ import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.blockfile.RandomBlocks;
 
 /** The model: one chain as a plain list, oldest first, which answers every question by scanning it. */
@@ -58,6 +59,7 @@ record ListLedger(List<Block> chain) {
             checks.add(() -> assertThat(snapshot.block(block.hash())).isEqualTo(onChain ? block.header() : null));
         }
         chain.forEach(block -> checks.add(() -> checkBlock(snapshot, block, random)));
+        checks.add(() -> prefetch(snapshot, hashes, addresses));
         for (Hash hash : hashes) {
             checks.add(() -> assertThat(snapshot.transaction(hash))
                     .isEqualTo(all.stream()
@@ -72,6 +74,16 @@ record ListLedger(List<Block> chain) {
             checks.add(() -> checkHistory(snapshot, address, all, random));
         }
         return checks;
+    }
+
+    /** Whatever state the files are in, it must neither throw nor change what the later checks find. */
+    private static void prefetch(Snapshot snapshot, List<Hash> hashes, List<Address> addresses) {
+        Prefetcher ahead = new Prefetcher();
+        ahead.run(() -> {
+            hashes.forEach(hash -> snapshot.prefetchTransaction(hash, ahead));
+            addresses.forEach(address -> snapshot.prefetchAccount(address, ahead));
+            addresses.forEach(address -> snapshot.prefetchHistory(address, ahead));
+        });
     }
 
     private static void checkBlock(Snapshot snapshot, Block block, Random random) {
