@@ -1,5 +1,6 @@
 package tipfleet.cli;
 
+import tipfleet.runtime.control.LoadLinks;
 import io.netty.channel.EventLoopGroup;
 import java.net.URI;
 import java.nio.file.Path;
@@ -35,7 +36,6 @@ import tipfleet.serving.gateway.Gateway;
 import tipfleet.serving.gateway.GatewaySettings;
 import tipfleet.serving.gateway.ListWatch;
 import tipfleet.serving.gateway.ReplicaUrls;
-import tipfleet.serving.gateway.Routing;
 import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.rpc.WebSocketUpgrade;
@@ -68,14 +68,6 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Option(names = "--port", defaultValue = "8080", description = "The port to listen on.")
     private int port;
-
-    @Option(
-            names = "--routing",
-            defaultValue = "key",
-            paramLabel = "WAY",
-            description =
-                    "key sends a query for old history to a replica that keeps it; any leaves that to the replicas.")
-    private Routing routing;
 
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
     private @Nullable Integer threads;
@@ -111,7 +103,9 @@ final class GatewayCommand implements Callable<Integer> {
         int loops = threads == null ? Runtime.getRuntime().availableProcessors() : threads;
         var settings = new GatewaySettings(host, port, loops, connections, idle.timeout(), drainTime);
         ListWatch list = replicas.hasUrls() ? new ListWatch(replicas::read) : null;
-        ReplicaUrls.Share share = replicas.share();
+        if (list == null && replicas.share().count() > 1) {
+            LOG.warn("--share divides only a list of URLs; the coordinator deals this gateway its share");
+        }
         Seats seats = seats();
         Network network = network();
         Lifecycle.run(() -> {
@@ -124,28 +118,15 @@ final class GatewayCommand implements Callable<Integer> {
                     (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
                     List.of(new WebSocketUpgrade()));
             Gateway gateway = open.add(new Gateway(settings, network, TipProofs.of(polls), extensions, group));
-            if (list != null) {
-                open.add(follow(list, gateway));
-            }
-            open.add(RosterLinks.start(network, group.next(), seats, roster -> {
-                if (list == null) {
-                    gateway.setReplicas(share.of(queryPorts(roster)));
-                }
-                if (routing == Routing.KEY) {
-                    gateway.routeByKey(
-                            roster.replicas().stream().map(RosterEntry::id).toList());
-                }
-            }));
+            open.add(
+                    list != null
+                            ? follow(list, gateway)
+                            : new LoadLinks(network, group.next(), seats, gateway::requests, gateway::setStretch));
+            open.add(RosterLinks.start(network, group.next(), seats, gateway::setRoster));
             LOG.info("listening at http://{}:{}", host, gateway.port());
             return open;
         });
         return 0;
-    }
-
-    private static List<Endpoint> queryPorts(Roster roster) {
-        return roster.replicas().stream()
-                .map(entry -> entry.addresses().queries())
-                .toList();
     }
 
     private static AutoCloseable follow(ListWatch list, Gateway gateway) {

@@ -1,5 +1,10 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.runtime.control.Downlink.ForLoad;
+import tipfleet.runtime.control.LoadLinks;
+import tipfleet.protocol.roster.LoadStretch;
+import tipfleet.protocol.roster.GatewayLoads;
+import tipfleet.protocol.roster.GatewayLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +41,7 @@ final class FleetLinks {
     private final PollResponder replicaPolls;
     private final PollResponder gatewayPolls;
     private final Gateways gateways = new Gateways();
+    private final Loads loads = new Loads();
     private final Replicas replicas = new Replicas();
     private final Feeds feeds = new Feeds();
 
@@ -55,6 +61,7 @@ final class FleetLinks {
                 CoordinatorLinks.REPLICA_SERVICE.handledBy(replicas),
                 CoordinatorLinks.FEED_SERVICE.handledBy(feeds),
                 RosterLinks.SERVICE.handledBy(gateways),
+                LoadLinks.SERVICE.handledBy(loads),
                 TipPolls.REPLICA_SERVICE.handledBy(replicaPolls),
                 TipPolls.GATEWAY_SERVICE.handledBy(gatewayPolls));
     }
@@ -63,6 +70,7 @@ final class FleetLinks {
         replicas.announceMoves();
         feeds.announceMoves();
         gateways.announceMoves();
+        loads.announceMoves();
         replicaPolls.announceMoves();
         gatewayPolls.announceMoves();
     }
@@ -178,6 +186,30 @@ final class FleetLinks {
         @Override
         void onClosed(Connection connection) {
             host.post(now -> coordinator.gatewayLinkClosed(connection));
+        }
+    }
+
+    private final class Loads extends Links<GatewayLoad, LoadStretch, ForLoad> {
+        private final GatewayLoads reports = new GatewayLoads();
+
+        @Override
+        ForLoad wrap(@Nullable LoadStretch message, List<Move> moves) {
+            return new ForLoad(message, moves);
+        }
+
+        @Override
+        void onOpened(Connection connection) {
+            // The gateway speaks first.
+        }
+
+        @Override
+        synchronized void onReceived(Connection connection, GatewayLoad load) {
+            connection.send(reports.report(load, MonotonicClock.nanos()));
+        }
+
+        @Override
+        void onClosed(Connection connection) {
+            // Its report lapses, so a link that is dialled again moves no share.
         }
     }
 

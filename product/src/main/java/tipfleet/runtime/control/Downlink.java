@@ -1,5 +1,6 @@
 package tipfleet.runtime.control;
 
+import tipfleet.protocol.roster.LoadStretch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.message.ToFeed;
@@ -19,6 +20,8 @@ public interface Downlink<M> {
     record ForFeed(@Nullable ToFeed message, List<Move> moves) implements Downlink<ToFeed> {}
 
     record ForGateway(@Nullable RosterUpdate message, List<Move> moves) implements Downlink<RosterUpdate> {}
+
+    record ForLoad(@Nullable LoadStretch message, List<Move> moves) implements Downlink<LoadStretch> {}
 
     record ForPoller(@Nullable Reply message, List<Move> moves) implements Downlink<ForPoller.Reply> {
         /** Nearly every reply repeats the last on its link, and then only the poll's number is given. */

@@ -18,6 +18,8 @@ public final class Refusals {
     public static final Refused NOT_READY = of("not_ready", "this replica cannot answer from the tip now");
     public static final Refused GATEWAY_FULL =
             new Refused("overloaded", "the gateway has too many large answers on their way; retry");
+    public static final Refused FLEET_FULL =
+            new Refused("overloaded", "the replicas have more requests than they can answer in time; retry");
     public static final Refused NO_REPLICA = new Refused("no_replica", "no replica can answer now; retry");
 
     private Refusals() {}

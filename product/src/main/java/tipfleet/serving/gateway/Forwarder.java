@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import java.util.concurrent.Future;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,7 +25,8 @@ public final class Forwarder implements Backend {
     static final long SWEEP_MILLIS = 10;
 
     final EventLoop loop;
-    final ReplicaPool replicas;
+    final ReplicaSet replicas;
+    final ReplicaPool pool;
     final ReplicaChooser chooser;
     final Hedging hedging = new Hedging();
     final GatewayMetrics metrics;
@@ -38,27 +40,32 @@ public final class Forwarder implements Backend {
     private final Set<HedgedCall> troubled = new LinkedHashSet<>();
 
     private final Runnable findLateAttempts = Lifecycle.orCrash(this::findLateAttempts);
+    private final Future<?> sweeps;
     private boolean timerSet;
+    private long requests;
+    private volatile long sweptRequests;
     private volatile long hedgeDelayNanos;
 
-    Forwarder(EventLoop loop, TipProofs polls, ReplicaPool replicas, KeyRouter router, GatewayMetrics metrics) {
+    Forwarder(EventLoop loop, TipProofs polls, ReplicaSet replicas, GatewayMetrics metrics) {
         this.loop = loop;
         this.replicas = replicas;
         this.metrics = metrics;
-        chooser = new ReplicaChooser(replicas, router);
+        pool = replicas.newPool(loop);
+        chooser = new ReplicaChooser(pool, replicas.network.fleet());
         proofs = new ProofQueue(polls, loop);
-        loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::sweep), 0, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        sweeps = loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::sweep), 0, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public boolean ready() {
-        return replicas.serving() > 0 && proofs.lastTip() != null;
+        return replicas.anyServes() && proofs.lastTip() != null;
     }
 
     @Override
     public void answer(Call call, Recipient recipient) {
+        requests++;
         TipId likelyTip = proofs.lastTip();
-        if (likelyTip != null && replicas.serving() > 0 && cached(likelyTip, call) != null) {
+        if (likelyTip != null && pool.serving() > 0 && cached(likelyTip, call) != null) {
             proofs.await(new CachedCall(call, recipient));
         } else {
             HedgedCall hedged = forward(call, recipient);
@@ -69,11 +76,13 @@ public final class Forwarder implements Backend {
 
     @Override
     public boolean ledgerLost() {
-        return replicas.anySaysLedgerIsLost();
+        return pool.anySaysLedgerIsLost();
     }
 
     @Override
     public void release() {
+        sweeps.cancel(false);
+        pool.close();
         cache.release();
     }
 
@@ -85,6 +94,11 @@ public final class Forwarder implements Backend {
     /** As of the last sweep. Any thread may ask. */
     long hedgeDelayNanos() {
         return hedgeDelayNanos;
+    }
+
+    /** As of the last sweep. Any thread may ask. */
+    long requests() {
+        return sweptRequests;
     }
 
     void sent(HedgedCall.Attempt attempt) {
@@ -130,7 +144,9 @@ public final class Forwarder implements Backend {
 
     private void sweep() {
         long nowNanos = System.nanoTime();
+        pool.check(nowNanos);
         hedging.earn();
+        sweptRequests = requests;
         hedgeDelayNanos = hedging.delayNanos();
         if (!troubled.isEmpty()) {
             List.copyOf(troubled).forEach(call -> call.sweep(nowNanos));

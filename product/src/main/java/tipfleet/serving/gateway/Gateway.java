@@ -1,5 +1,7 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.protocol.roster.LoadStretch;
+import tipfleet.protocol.roster.Roster;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
@@ -35,10 +37,10 @@ public final class Gateway implements AutoCloseable {
     }
 
     private final GatewaySettings settings;
-    private final ReplicaPool replicas;
-    private final KeyRouter router;
+    private final ReplicaSet replicas;
+    private final List<Forwarder> forwarders = new CopyOnWriteArrayList<>();
     private final QueryServer server;
-    private final List<Future<?>> timers;
+    private final Future<?> idlePolls;
     private PollResult announced = PollResult.NONE;
 
     /**
@@ -49,11 +51,9 @@ public final class Gateway implements AutoCloseable {
     public Gateway(
             GatewaySettings settings, Network network, TipProofs polls, Extensions extensions, EventLoopGroup loops) {
         this.settings = settings;
-        replicas = new ReplicaPool(network, loops);
-        router = new KeyRouter(replicas, network.fleet()::id);
+        replicas = new ReplicaSet(network);
         var registry = new PrometheusRegistry();
         network.describeIn(registry);
-        List<Forwarder> forwarders = new CopyOnWriteArrayList<>();
         var metrics = new GatewayMetrics(registry, replicas, forwarders);
         server = new QueryServer(
                 settings.endpoint(),
@@ -61,16 +61,13 @@ public final class Gateway implements AutoCloseable {
                 new JsonRpc(),
                 new QueryMetrics(registry),
                 loop -> {
-                    forwarders.add(new Forwarder(loop, polls, replicas, router, metrics));
+                    forwarders.add(new Forwarder(loop, polls, replicas, metrics));
                     return extensions.backend().apply(loop, forwarders.getLast());
                 },
                 extensions.upgrades(),
                 loops);
         polls.onResult(() -> announce(polls.latest()));
-        Runnable check = Lifecycle.orCrash(() -> replicas.check(System.nanoTime()));
-        timers = List.of(
-                loops.scheduleWithFixedDelay(check, 0, Forwarder.SWEEP_MILLIS, TimeUnit.MILLISECONDS),
-                loops.scheduleWithFixedDelay(polls::ticket, 0, IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS));
+        idlePolls = loops.scheduleWithFixedDelay(polls::ticket, 0, IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** The port in use, which matters when the settings asked for any. */
@@ -78,14 +75,24 @@ public final class Gateway implements AutoCloseable {
         return server.port();
     }
 
-    /** Gives the replicas' query ports. It fails no request. Any thread may call it. */
+    /** From now on it links to these query ports, whatever the roster says. It fails no request. Any thread may call it. */
     public void setReplicas(List<Endpoint> endpoints) {
-        replicas.setReplicas(endpoints);
+        replicas.setListed(endpoints);
     }
 
-    /** From now on, routes by key among the owners that these live replicas make. Any thread may call it. */
-    public void routeByKey(List<String> replicaIds) {
-        router.setLiveReplicas(replicaIds);
+    /** Gives the live replicas, of which it uses a share. Any thread may call it. */
+    public void setRoster(Roster roster) {
+        replicas.setRoster(roster);
+    }
+
+    /** Says which share. Until then it is the whole fleet. Any thread may call it. */
+    public void setStretch(LoadStretch stretch) {
+        replicas.setStretch(stretch);
+    }
+
+    /** How many it has had for replicas, cached ones included. Any thread may ask. */
+    public long requests() {
+        return forwarders.stream().mapToLong(Forwarder::requests).sum();
     }
 
     /** Turns unready, answers for the drain time, and then finishes the requests that have arrived. */
@@ -98,8 +105,7 @@ public final class Gateway implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         server.close();
-        timers.forEach(timer -> timer.cancel(false));
-        router.close();
+        idlePolls.cancel(false);
         replicas.close();
     }
 

@@ -12,13 +12,13 @@ final class GatewayMetrics {
     final Counter cacheHits;
     private final PrometheusRegistry registry;
 
-    GatewayMetrics(PrometheusRegistry registry, ReplicaPool replicas, Collection<Forwarder> forwarders) {
+    GatewayMetrics(PrometheusRegistry registry, ReplicaSet replicas, Collection<Forwarder> forwarders) {
         this.registry = registry;
         hedges = counter("hedges_total", "Attempts sent because an earlier one was late.");
         cacheHits = counter("cache_hits_total", "Requests answered without asking a replica.");
         retries =
                 counter("retries_total", "Attempts sent because the earlier ones were refused, broke or fell silent.");
-        Metrics.gauge(registry, "tipfleet_gateway_replicas", "Replicas listed.", replicas::listed);
+        Metrics.gauge(registry, "tipfleet_gateway_replicas", "Replicas that it links to.", () -> replicas.linked().size());
         Metrics.gauge(registry, "tipfleet_gateway_replicas_ready", "Replicas in the rotation.", replicas::serving);
         Metrics.gauge(
                 registry,

@@ -1,5 +1,7 @@
 package tipfleet.serving.gateway;
 
+import java.util.function.Predicate;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +53,13 @@ final class HedgedCall implements ProofQueue.Waiter {
 
     /** Longer than a read from the archive. A query that a live replica keeps for longer may be stuck on its disk. */
     static final long LONG_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** How long a call waits for room when replicas serve, and all are far behind. */
+    private static final long ROOM_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Refusals that say that the fleet lacks time. Asking again adds to its load, as a hedge does. */
+    private static final Set<String> LACK_OF_TIME =
+            Set.of(Refusals.OVERLOADED.code(), Refusals.NO_HISTORY.code(), Refusals.TOO_SLOW.code());
 
     private final Call call;
     private final Recipient recipient;
@@ -119,7 +128,7 @@ final class HedgedCall implements ProofQueue.Waiter {
             end();
         } else if (nowNanos - arrivedNanos > DEADLINE_NANOS
                 && (!isCostly() || nowNanos - arrivedNanos > COSTLY_DEADLINE_NANOS)) {
-            refuse(Refusals.NO_REPLICA);
+            refuse(noAnswer());
         } else if (!hasHope(nowNanos)) {
             retry(nowNanos, mayRepeat);
         } else if (attempts.getLast().isLate(nowNanos)) {
@@ -140,19 +149,17 @@ final class HedgedCall implements ProofQueue.Waiter {
             }
         }
         if (attempts.size() >= MAX_ATTEMPTS || (mayRepeat && isOutOfPatience(nowNanos))) {
-            refuse(noReplica());
+            refuse(noAnswer());
             return;
         }
-        ReplicaLink link = freshLink(nowNanos);
-        if (link == null) {
-            link = forwarder.chooser.choose(
-                    call.route(),
-                    nowNanos,
-                    ReplicaLink.DEAD_SILENCE_NANOS,
-                    other -> mayRepeat ? !isAt(other) : !hasAsked(other));
+        boolean extra = lacksTime();
+        ReplicaLink link = choose(nowNanos, !extra && !mayRepeat, other -> !hasAsked(other));
+        if (link == null && mayRepeat) {
+            // A sweep has many calls to place, and must not give them all to the first replica that has room again.
+            link = choose(nowNanos, !extra, other -> !isAt(other) && other.outstanding() < ReplicaLink.FEW_CALLS);
         }
-        if (link == null) {
-            forwarder.watch(this);
+        if (link == null || (extra && !forwarder.hedging.tryHedge())) {
+            awaitReplica(nowNanos);
             return;
         }
         if (!attempts.isEmpty()) {
@@ -161,23 +168,32 @@ final class HedgedCall implements ProofQueue.Waiter {
         ask(link, nowNanos);
     }
 
+    private void awaitReplica(long nowNanos) {
+        if (forwarder.pool.isFull() && nowNanos - arrivedNanos > ROOM_NANOS) {
+            refuse(lacksTime() ? noAnswer() : Refusals.FLEET_FULL);
+        } else {
+            forwarder.watch(this);
+        }
+    }
+
     private void hedge(long nowNanos) {
         for (Attempt attempt : attempts) {
             if (attempt.isBeingWorkedOn(nowNanos)) {
                 return;
             }
         }
-        ReplicaLink link = attempts.size() > MAX_HEDGES || isOutOfPatience(nowNanos) ? null : freshLink(nowNanos);
+        if (attempts.size() > MAX_HEDGES || isOutOfPatience(nowNanos) || !forwarder.hedging.hasCredit()) {
+            return;
+        }
+        ReplicaLink link = choose(nowNanos, false, other -> !hasAsked(other));
         if (link != null && forwarder.hedging.tryHedge()) {
             forwarder.metrics.hedges.inc();
             ask(link, nowNanos);
         }
     }
 
-    /** A replica that has not had this call, and that is not keeping others waiting. */
-    private @Nullable ReplicaLink freshLink(long nowNanos) {
-        return forwarder.chooser.choose(
-                call.route(), nowNanos, forwarder.hedging.delayNanos(), link -> !hasAsked(link));
+    private @Nullable ReplicaLink choose(long nowNanos, boolean needed, Predicate<ReplicaLink> allowed) {
+        return forwarder.chooser.choose(call.route(), nowNanos, forwarder.hedging.delayNanos(), needed, allowed);
     }
 
     private void ask(ReplicaLink link, long nowNanos) {
@@ -234,11 +250,18 @@ final class HedgedCall implements ProofQueue.Waiter {
         lastRefusal = null;
     }
 
-    private Refused noReplica() {
+    private boolean lacksTime() {
+        return lastRefusal != null && LACK_OF_TIME.contains(lastRefusal.code());
+    }
+
+    /** While replicas serve, their lack of time is the cause that the client is told. */
+    private Refused noAnswer() {
         Refused none = Refusals.NO_REPLICA;
-        return lastRefusal == null
-                ? none
-                : new Refused(none.code(), none.message() + " (the last said " + lastRefusal.code() + ")");
+        if (lastRefusal == null) {
+            return none;
+        }
+        String code = lacksTime() && forwarder.pool.serving() > 0 ? lastRefusal.code() : none.code();
+        return new Refused(code, none.message() + " (the last said " + lastRefusal.code() + ")");
     }
 
     private void deliver(Answer proven) {
@@ -310,56 +333,50 @@ final class HedgedCall implements ProofQueue.Waiter {
 
         @Override
         public void turnedCostly() {
-            onLoop(() -> {
-                costly = true;
-                attempts.stream().filter(other -> !other.equals(this)).forEach(Attempt::cancel);
-            });
+            costly = true;
+            attempts.stream().filter(other -> !other.equals(this)).forEach(Attempt::cancel);
         }
 
         @Override
         public void answered(boolean named, Answer given) {
-            onLoop(() -> {
-                over = true;
-                forwarder.hedging.answered(System.nanoTime() - sentNanos);
-                attempts.forEach(Attempt::cancel);
-                forwarder.remember(Objects.requireNonNull(tip), call, given);
-                answer = given;
-                namesTip = named;
-                if (proved) {
-                    deliver(given);
-                }
-            });
+            over = true;
+            forwarder.hedging.answered(System.nanoTime() - sentNanos);
+            attempts.forEach(Attempt::cancel);
+            forwarder.remember(Objects.requireNonNull(tip), call, given);
+            answer = given;
+            namesTip = named;
+            if (proved) {
+                deliver(given);
+            }
         }
 
         @Override
         public void refused(Refused refused) {
-            onLoop(() -> {
-                over = true;
-                lastRefusal = refused;
-                long nowNanos = System.nanoTime();
-                if (refused.equals(Refusals.GATEWAY_FULL)) {
-                    refuse(refused);
-                } else if (nowNanos - arrivedNanos >= PATIENCE_NANOS && !hasHope(nowNanos)) {
-                    refuse(noReplica());
-                } else {
-                    advance(nowNanos, false);
-                }
-            });
+            if (over) {
+                // A broken link tells all of its calls, and an earlier one may have ended this.
+                return;
+            }
+            over = true;
+            lastRefusal = refused;
+            long nowNanos = System.nanoTime();
+            if (refused.equals(Refusals.GATEWAY_FULL)) {
+                refuse(refused);
+                return;
+            }
+            if (lacksTime() && !costly && !call.isRpc()) {
+                link.rest(nowNanos);
+            }
+            if (nowNanos - arrivedNanos >= PATIENCE_NANOS && !hasHope(nowNanos)) {
+                refuse(noAnswer());
+            } else {
+                advance(nowNanos, false);
+            }
         }
 
         private void cancel() {
             if (!over) {
                 over = true;
                 link.cancel(id);
-            }
-        }
-
-        /** Only the call's own loop knows whether the attempt still counts. */
-        private void onLoop(Runnable news) {
-            if (!forwarder.loop.inEventLoop()) {
-                Loops.offer(forwarder.loop, Lifecycle.orCrash(() -> onLoop(news)));
-            } else if (!over) {
-                news.run();
             }
         }
     }

@@ -14,7 +14,7 @@ final class Hedging {
 
     static final int MEDIANS_UNTIL_LATE = 2;
 
-    /** Hedges add at most one attempt to this many requests. */
+    /** Hedges, and retries after a replica has lacked time, add at most one attempt to this many requests. */
     static final int REQUESTS_FOR_A_HEDGE = 5;
 
     /** Stalls come in bursts, since every replica receives a block at the same time. */
@@ -39,9 +39,13 @@ final class Hedging {
         return Math.clamp((long) (MEDIANS_UNTIL_LATE * medianNanos), SHORTEST_DELAY_NANOS, LONGEST_DELAY_NANOS);
     }
 
+    boolean hasCredit() {
+        return credit >= REQUESTS_FOR_A_HEDGE;
+    }
+
     /** If so, the hedge is paid for. */
     boolean tryHedge() {
-        if (credit < REQUESTS_FOR_A_HEDGE) {
+        if (!hasCredit()) {
             return false;
         }
         credit -= REQUESTS_FOR_A_HEDGE;

@@ -1,57 +1,186 @@
 package tipfleet.serving.gateway;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.shard.Owners;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.runtime.os.FleetTie;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
 
 /**
- * Chooses the replica for each attempt of one event loop.
+ * Chooses the replica for each attempt of one event loop. A wrong choice costs only time, since every replica answers every
+ * query.
  *
- * <p>A query that may need old history goes to the first owner of its key, and its hedge to the second. Any other call joins the packet that this loop began last, if that is under a tick old. So a
- * busy loop sends one packet a tick for all such calls, however large the fleet is.
+ * <p>A query that may need old history goes to an owner of its key. Any other call joins the packet that this loop began
+ * last, if that is under a tick old, so a busy loop sends one packet a tick for all of them. Both prefer the gateway's own
+ * cells to its spare ones, and warm replicas to cold ones.
  */
 final class ReplicaChooser {
     /** A replica answers a packet's calls together, and this many take it about half a millisecond. */
     static final int MAX_BATCH = 32;
 
-    /** An owner with this many calls outstanding is passed over, so that a hot key spreads across the fleet. */
-    static final int MAX_OWNER_BACKLOG = 128;
+    private static final int DRAWS = 16;
+    private static final int ANY_SHARD = -1;
 
     private final ReplicaPool replicas;
-    private final KeyRouter router;
+    private final FleetTie fleet;
+    private @Nullable Shards shards;
     private @Nullable ReplicaLink batchLink;
     private long batchNanos;
     private int batchCalls;
 
-    ReplicaChooser(ReplicaPool replicas, KeyRouter router) {
-        this.router = router;
+    ReplicaChooser(ReplicaPool replicas, FleetTie fleet) {
         this.replicas = replicas;
+        this.fleet = fleet;
     }
 
-    /** Leaves out the replicas that have been silent for over {@code maxSilenceNanos}. */
+    /**
+     * One of the {@code allowed} replicas, and one that keeps up if that can be had.
+     *
+     * @param lateNanos a replica that is further behind does not keep up
+     * @param needed whether one that does not keep up is better than none
+     */
     @Nullable
-    ReplicaLink choose(Route route, long nowNanos, long maxSilenceNanos, Predicate<ReplicaLink> suitable) {
-        Predicate<ReplicaLink> usable =
-                link -> ReplicaPool.isUsable(link, nowNanos, maxSilenceNanos) && suitable.test(link);
-        ReplicaLink open = nowNanos - batchNanos < LinkPacer.TICK_NANOS && batchCalls < MAX_BATCH ? batchLink : null;
-        for (ReplicaLink owner : router.ownersOf(route)) {
-            if (owner.outstanding() < MAX_OWNER_BACKLOG && usable.test(owner)) {
-                return open == null ? beginBatch(owner, nowNanos) : owner;
-            }
+    ReplicaLink choose(Route route, long nowNanos, long lateNanos, boolean needed, Predicate<ReplicaLink> allowed) {
+        Share share = replicas.share(nowNanos);
+        if (replicas.open().isEmpty()) {
+            return null;
         }
-        if (open != null && usable.test(open)) {
+        var choice = new Choice(share, nowNanos, lateNanos, needed, allowed);
+        int shard = share.owners().isShared() ? shardOf(route) : ANY_SHARD;
+        ReplicaLink open = nowNanos - batchNanos < LinkPacer.TICK_NANOS && batchCalls < MAX_BATCH ? batchLink : null;
+        if (shard == ANY_SHARD && open != null && choice.isWarm(open)) {
             batchCalls++;
             return open;
         }
-        return beginBatch(replicas.choose(usable), nowNanos);
+        ReplicaLink chosen = shard == ANY_SHARD ? choice.anyReplica() : choice.ownerOf(shard);
+        if (shard == ANY_SHARD || open == null) {
+            batchLink = chosen;
+            batchNanos = nowNanos;
+            batchCalls = 1;
+        }
+        return chosen;
     }
 
-    private @Nullable ReplicaLink beginBatch(@Nullable ReplicaLink link, long nowNanos) {
-        batchLink = link;
-        batchNanos = nowNanos;
-        batchCalls = 1;
-        return link;
+    private int shardOf(Route route) {
+        if (shards == null) {
+            FleetId id = fleet.id();
+            if (id == null) {
+                return ANY_SHARD;
+            }
+            shards = Shards.ofFleet(id.toString());
+        }
+        return switch (route) {
+            case Route.TransactionByHash query -> shards.of(query.hash());
+            case Route.Receipt query -> shards.of(query.hash());
+            case Route.Logs query -> shards.of(query.hash());
+            case Route.History query -> shards.of(query.address());
+            default -> ANY_SHARD;
+        };
+    }
+
+    /** Of two drawn at random, the one with less outstanding. So a stalled replica collects few calls from the first. */
+    private static @Nullable ReplicaLink betterOfTwo(List<ReplicaLink> links, Predicate<ReplicaLink> usable) {
+        ReplicaLink first = draw(links, usable);
+        if (first == null || first.outstanding() == 0) {
+            return first;
+        }
+        ReplicaLink second = draw(links, link -> !link.equals(first) && usable.test(link));
+        return second != null && second.outstanding() < first.outstanding() ? second : first;
+    }
+
+    /** Only the last draw begins a search. Otherwise the replica after a run of unusable ones would get all their calls. */
+    private static @Nullable ReplicaLink draw(List<ReplicaLink> links, Predicate<ReplicaLink> usable) {
+        int at = 0;
+        for (int i = 0; i < (links.isEmpty() ? 0 : DRAWS + links.size()); i++) {
+            at = i < DRAWS ? ThreadLocalRandom.current().nextInt(links.size()) : (at + 1) % links.size();
+            if (usable.test(links.get(at))) {
+                return links.get(at);
+            }
+        }
+        return null;
+    }
+
+    /** One attempt's search, from the best kind of replica to the worst. Each test includes the one after it. */
+    private final class Choice {
+        private final Share share;
+        private final long nowNanos;
+        private final long lateNanos;
+        private final boolean needed;
+        private final Predicate<ReplicaLink> allowed;
+        private final int cell;
+        private final double warmEnough = ThreadLocalRandom.current().nextDouble();
+
+        Choice(Share share, long nowNanos, long lateNanos, boolean needed, Predicate<ReplicaLink> allowed) {
+            this.share = share;
+            this.nowNanos = nowNanos;
+            this.lateNanos = lateNanos;
+            this.needed = needed;
+            this.allowed = allowed;
+            cell = share.cellAt(ThreadLocalRandom.current().nextDouble());
+        }
+
+        boolean isWarm(ReplicaLink link) {
+            return keepsUp(link) && share.warmth(link.replicaId(), nowNanos) > warmEnough;
+        }
+
+        boolean keepsUp(ReplicaLink link) {
+            return link.keepsUp(nowNanos, lateNanos) && isOpen(link);
+        }
+
+        boolean isOpen(ReplicaLink link) {
+            return link.takesCalls(nowNanos) && allowed.test(link);
+        }
+
+        @Nullable
+        ReplicaLink anyReplica() {
+            ReplicaLink link = betterOfTwo(replicas.openIn(cell), this::isWarm);
+            link = link != null ? link : betterOfTwo(replicas.open(), this::isWarm);
+            link = link != null ? link : betterOfTwo(replicas.open(), this::keepsUp);
+            return link != null || !needed ? link : betterOfTwo(replicas.open(), this::isOpen);
+        }
+
+        /** An owner that is behind comes before a replica that would only pass the question on to it. */
+        @Nullable
+        ReplicaLink ownerOf(int shard) {
+            List<String> owners = share.owners().of(shard);
+            ReplicaLink link = first(owners, owner -> share.owners().cellOf(owner.replicaId()) == cell && isWarm(owner));
+            link = link != null ? link : first(owners, this::isWarm);
+            link = link != null ? link : first(owners, this::keepsUp);
+            if (link != null) {
+                return link;
+            }
+            ReplicaLink behind = first(owners, this::isOpen);
+            if (behind != null) {
+                return needed ? behind : null;
+            }
+            link = standIn(shard, this::keepsUp);
+            return link != null || !needed ? link : standIn(shard, this::isOpen);
+        }
+
+        private @Nullable ReplicaLink first(List<String> ids, Predicate<ReplicaLink> usable) {
+            for (String id : ids) {
+                ReplicaLink link = replicas.openTo(id);
+                if (link != null && usable.test(link)) {
+                    return link;
+                }
+            }
+            return null;
+        }
+
+        /** Always the same one for a shard, so that each replica has to ask few others. */
+        private @Nullable ReplicaLink standIn(int shard, Predicate<ReplicaLink> usable) {
+            List<String> ids = replicas.open().stream()
+                    .filter(usable)
+                    .map(ReplicaLink::replicaId)
+                    .toList();
+            return ids.isEmpty() ? null : Objects.requireNonNull(replicas.openTo(Owners.bestOf(shard, ids)));
+        }
     }
 }

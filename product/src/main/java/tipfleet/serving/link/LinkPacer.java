@@ -8,7 +8,7 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.serving.answer.Loops;
 
 /**
- * Writes the links of one of a gateway's event loops. Any thread may use it.
+ * Writes the links of one of a gateway's event loops, which owns it.
  *
  * <p>A call is written as soon as the loop has read its sockets, unless packets have become the greater cost: this loop
  * is busy, or the call's replica has asked for pauses. Then it waits for the next tick, and shares a packet with the
@@ -26,9 +26,7 @@ public final class LinkPacer {
     private final Runnable tick = Lifecycle.orCrash(this::tick);
     private List<ReplicaLink> due = new ArrayList<>();
     private long tickedNanos = System.nanoTime() - TICK_NANOS;
-    private volatile boolean busy;
-
-    // The loop owns these.
+    private boolean busy;
     private long periodNanos = System.nanoTime();
     private int periodCalls;
 
@@ -42,11 +40,9 @@ public final class LinkPacer {
             Loops.offer(loop, () -> flush(link, System.nanoTime()));
             return;
         }
-        synchronized (this) {
-            due.add(link);
-            if (due.size() == 1 && !loop.isShuttingDown()) {
-                loop.schedule(tick, Math.max(0, tickedNanos + TICK_NANOS - System.nanoTime()), TimeUnit.NANOSECONDS);
-            }
+        due.add(link);
+        if (due.size() == 1 && !loop.isShuttingDown()) {
+            loop.schedule(tick, Math.max(0, tickedNanos + TICK_NANOS - System.nanoTime()), TimeUnit.NANOSECONDS);
         }
     }
 
@@ -61,14 +57,10 @@ public final class LinkPacer {
     }
 
     private void tick() {
-        long nowNanos = System.nanoTime();
-        List<ReplicaLink> links;
-        synchronized (this) {
-            tickedNanos = nowNanos;
-            links = due;
-            due = new ArrayList<>();
-        }
-        links.forEach(link -> flush(link, nowNanos));
+        tickedNanos = System.nanoTime();
+        List<ReplicaLink> links = due;
+        due = new ArrayList<>();
+        links.forEach(link -> flush(link, tickedNanos));
     }
 
     private void flush(ReplicaLink link, long nowNanos) {

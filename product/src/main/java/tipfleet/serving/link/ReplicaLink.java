@@ -25,11 +25,10 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Status;
 
 /**
- * A gateway's link to one replica, which it dials again whenever it breaks. All of the gateway's event loops share it, so
- * that their calls share packets. Any thread may use it; one loop does its reading and writing.
+ * A gateway's link to one replica, which it dials again whenever it breaks. One event loop owns it.
  *
- * <p>A replica's health is only what its link shows: whether it is open, how long it has been silent, and whether the
- * replica says that it is ready. What becomes of a call has no part in it, so no request can take a replica out of use.
+ * <p>A replica's health is only what its link shows: whether it is open, how long it has been silent, how far it is
+ * behind, and whether it says that it is ready. So no request can take a replica out of use.
  */
 public final class ReplicaLink implements AutoCloseable {
     /** What {@link #send} returns when the link has just broken. */
@@ -37,6 +36,17 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** A replica that owes a reply and has sent nothing for this long is taken to be paused or cut off. */
     public static final long DEAD_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** A replica that is this far behind gets no calls, so that an overload is refused here and queues nowhere. */
+    public static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A replica that keeps up has far fewer calls outstanding than this, and one that has a hung disk soon has more. */
+    public static final int FEW_CALLS = 128;
+
+    private static final int MAX_OUTSTANDING = 4096;
+
+    /** After it has refused for lack of time, a replica is asked only for want of a better one, for this long. */
+    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A new connection finds a healed network sooner than an old one, which has been backing off. */
     private static final long REDIAL_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -48,7 +58,7 @@ public final class ReplicaLink implements AutoCloseable {
     private static final int FIRST_BUFFER_BYTES = 512;
     private static final Refused BROKEN = new Refused("link_broken", "the link to the replica broke");
 
-    /** Hears of one call, on the link's event loop. After it was cancelled, it may hear once more. */
+    /** Hears of one call, until it is cancelled. */
     public interface Caller {
         /** The replica has found the call to be costly, or its large answer has begun to arrive. */
         void turnedCostly();
@@ -64,8 +74,9 @@ public final class ReplicaLink implements AutoCloseable {
     private final LinkPacer pacer;
     private final ByteBudget largeAnswers;
     private final Dialer dialer;
+    private final long createdNanos = System.nanoTime();
+    private final Backlog backlog = new Backlog();
 
-    // Guarded by this.
     private IntObjectMap<Caller> callers = new IntObjectHashMap<>();
     private @Nullable Channel channel;
     private @Nullable ByteBuf batch;
@@ -74,6 +85,7 @@ public final class ReplicaLink implements AutoCloseable {
     private int flushedId;
     private boolean flushDue;
     private boolean pinging;
+    private int pingedId;
     private boolean owesReply;
     private long flushedNanos;
 
@@ -82,14 +94,14 @@ public final class ReplicaLink implements AutoCloseable {
 
     private long cancelledNanos;
 
-    private volatile String replicaId = "";
-    private volatile ReplicaStatus status = ReplicaStatus.UNKNOWN;
-    private volatile int outstanding;
-    private volatile long heardNanos;
-    private volatile int newestEndedId;
+    private String replicaId = "";
+    private ReplicaStatus status = ReplicaStatus.UNKNOWN;
+    private long restingNanos = createdNanos - REST_NANOS;
+    private long heardNanos;
+    private int newestEndedId;
 
     /** Since when the replica has owed a reply and sent nothing at all. */
-    private volatile long waitingNanos = NOT_WAITING;
+    private long waitingNanos = NOT_WAITING;
 
     /** @param largeAnswers bounds those that are arriving, over all links */
     public ReplicaLink(Network network, LinkPacer pacer, Endpoint endpoint, ByteBudget largeAnswers) {
@@ -123,7 +135,32 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     public int outstanding() {
-        return outstanding;
+        return callers.size();
+    }
+
+    public long ageNanos(long nowNanos) {
+        return nowNanos - createdNanos;
+    }
+
+    /** Whether the replica is ready, and not silent. */
+    public boolean isServing(long nowNanos) {
+        return isReady() && silenceNanos(nowNanos) < DEAD_SILENCE_NANOS;
+    }
+
+    public boolean takesCalls(long nowNanos) {
+        return isServing(nowNanos) && backlog.nanos(nowNanos) < MAX_BACKLOG_NANOS && outstanding() < MAX_OUTSTANDING;
+    }
+
+    /** Whether a call would be begun within about {@code lateNanos}. */
+    public boolean keepsUp(long nowNanos, long lateNanos) {
+        return Math.max(silenceNanos(nowNanos), backlog.nanos(nowNanos)) < lateNanos
+                && outstanding() < FEW_CALLS
+                && nowNanos - restingNanos >= REST_NANOS;
+    }
+
+    /** The replica has refused a cheap call for lack of time. */
+    public void rest(long nowNanos) {
+        restingNanos = nowNanos;
     }
 
     /** Whether the replica has got as far as this call, since it has finished a later one. */
@@ -137,7 +174,7 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     /** Returns the call's id, or {@link #NOT_SENT}. */
-    public synchronized int send(TipId tip, Call call, Caller caller) {
+    public int send(TipId tip, Call call, Caller caller) {
         if (channel == null) {
             return NOT_SENT;
         }
@@ -155,15 +192,14 @@ public final class ReplicaLink implements AutoCloseable {
         LinkFrames.writeText(out, call.position());
         LinkFrames.end(out.writeBytes(call.body().array()), start);
         callers.put(lastId, caller);
-        outstanding = callers.size();
         owesReply = true;
         flushSoon();
         return lastId;
     }
 
     /** The replica is told with the next call, or in a packet of its own only if it has not answered in a while. */
-    public synchronized void cancel(int id) {
-        if (take(id) != null && cancelled.add(id) && cancelled.size() == 1) {
+    public void cancel(int id) {
+        if (callers.remove(id) != null && cancelled.add(id) && cancelled.size() == 1) {
             cancelledNanos = System.nanoTime();
         }
     }
@@ -176,14 +212,14 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     /** Keeps the replica's health known, and gives up a dead connection. Call it every few milliseconds. */
-    public synchronized void check(long nowNanos, long unreadyPingNanos) {
+    public void check(long nowNanos, long unreadyPingNanos) {
         if (channel == null) {
             return;
         }
         long silence = silenceNanos(nowNanos);
         if (silence > REDIAL_SILENCE_NANOS) {
             channel.close();
-        } else if (silence > PROBE_NANOS || nowNanos - heardNanos > (isReady() ? IDLE_PING_NANOS : unreadyPingNanos)) {
+        } else if (Math.max(silence, backlog.nanos(nowNanos)) > PROBE_NANOS || nowNanos - heardNanos > (isReady() ? IDLE_PING_NANOS : unreadyPingNanos)) {
             ping();
         }
         if (!cancelled.isEmpty() && nowNanos - cancelledNanos > CANCEL_NANOS) {
@@ -196,9 +232,10 @@ public final class ReplicaLink implements AutoCloseable {
         dialer.close();
     }
 
-    private synchronized void ping() {
+    private void ping() {
         if (channel != null && !pinging) {
             pinging = true;
+            pingedId = lastId;
             owesReply = true;
             ByteBuf out = out(channel);
             LinkFrames.end(out, LinkFrames.begin(out, LinkFrames.PING));
@@ -222,83 +259,71 @@ public final class ReplicaLink implements AutoCloseable {
         }
     }
 
-    /** Runs on the link's loop. Returns false if the replica has asked for a longer pause than has passed. */
+    /** Returns false if the replica has asked for a longer pause than has passed. */
     boolean tryFlush(long nowNanos) {
-        ByteBuf whole;
-        Channel to;
-        synchronized (this) {
-            int ticks = status.ticks();
-            if (ticks > 1 && nowNanos - flushedNanos < ticks * LinkPacer.TICK_NANOS) {
-                return false;
-            }
-            flushDue = false;
-            to = channel;
-            if (to == null || (batch == null && cancelled.isEmpty())) {
-                return true;
-            }
-            whole = out(to);
-            batch = null;
-            for (int id : cancelled) {
-                int start = LinkFrames.begin(whole, LinkFrames.CANCEL);
-                LinkFrames.end(whole.writeInt(id), start);
-            }
-            cancelled.clear();
-            flushedNanos = nowNanos;
-            pacer.wrote(lastId - flushedId, nowNanos);
-            flushedId = lastId;
-            if (owesReply && waitingNanos == NOT_WAITING) {
-                waitingNanos = nowNanos;
-            }
-            owesReply = false;
+        int ticks = status.ticks();
+        if (ticks > 1 && nowNanos - flushedNanos < ticks * LinkPacer.TICK_NANOS) {
+            return false;
         }
+        flushDue = false;
+        Channel to = channel;
+        if (to == null || (batch == null && cancelled.isEmpty())) {
+            return true;
+        }
+        ByteBuf whole = out(to);
+        batch = null;
+        for (int id : cancelled) {
+            int start = LinkFrames.begin(whole, LinkFrames.CANCEL);
+            LinkFrames.end(whole.writeInt(id), start);
+        }
+        cancelled.clear();
+        flushedNanos = nowNanos;
+        if (lastId != flushedId) {
+            backlog.sent(flushedId + 1, nowNanos);
+        }
+        pacer.wrote(lastId - flushedId, nowNanos);
+        flushedId = lastId;
+        if (owesReply && waitingNanos == NOT_WAITING) {
+            waitingNanos = nowNanos;
+        }
+        owesReply = false;
         to.writeAndFlush(whole, to.voidPromise());
         return true;
     }
 
-    private synchronized @Nullable Caller take(int id) {
-        Caller caller = callers.remove(id);
-        outstanding = callers.size();
-        return caller;
-    }
-
     /** The replica has finished with the call. */
-    private synchronized @Nullable Caller ended(int id) {
+    private @Nullable Caller ended(int id) {
+        backlog.reached(id);
         if (id - newestEndedId > 0) {
             newestEndedId = id;
         }
-        Caller caller = take(id);
+        Caller caller = callers.remove(id);
         if (caller == null) {
             cancelled.remove(id);
         }
         return caller;
     }
 
-    private synchronized @Nullable Caller find(int id) {
-        return callers.get(id);
-    }
-
-    private synchronized void opened(Channel proved) {
+    private void opened(Channel proved) {
         channel = proved;
         heardNanos = System.nanoTime();
         proved.pipeline().addLast(new Replies());
     }
 
     private void closed() {
-        IntObjectMap<Caller> lost;
-        synchronized (this) {
-            ReferenceCountUtil.release(batch);
-            batch = null;
-            channel = null;
-            namedTip = null;
-            pinging = false;
-            owesReply = false;
-            cancelled.clear();
-            status = ReplicaStatus.UNKNOWN;
-            waitingNanos = NOT_WAITING;
-            lost = callers;
-            callers = new IntObjectHashMap<>();
-            outstanding = 0;
-        }
+        ReferenceCountUtil.release(batch);
+        batch = null;
+        channel = null;
+        namedTip = null;
+        pinging = false;
+        owesReply = false;
+        flushedId = lastId;
+        cancelled.clear();
+        backlog.clear();
+        status = ReplicaStatus.UNKNOWN;
+        waitingNanos = NOT_WAITING;
+        IntObjectMap<Caller> lost = callers;
+        callers = new IntObjectHashMap<>();
         lost.values().forEach(caller -> caller.refused(BROKEN));
     }
 
@@ -321,7 +346,7 @@ public final class ReplicaLink implements AutoCloseable {
                 case LinkFrames.STATUS -> told(ReplicaStatus.read(fields));
                 case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
                 case LinkFrames.COSTLY -> {
-                    Caller caller = find(fields.readInt());
+                    Caller caller = callers.get(fields.readInt());
                     if (caller != null) {
                         caller.turnedCostly();
                     }
@@ -348,17 +373,18 @@ public final class ReplicaLink implements AutoCloseable {
         }
 
         private void told(ReplicaStatus said) {
-            synchronized (ReplicaLink.this) {
-                status = said;
-                pinging = false;
+            status = said;
+            if (pinging) {
+                backlog.reached(pingedId);
             }
+            pinging = false;
         }
 
         private void answer(int id, ByteBuf fields) {
             Status status = Status.of(fields.readUnsignedShort());
             boolean namesTip = fields.readBoolean();
             int length = fields.readInt();
-            Caller caller = length == fields.readableBytes() ? ended(id) : find(id);
+            Caller caller = length == fields.readableBytes() ? ended(id) : callers.get(id);
             if (caller == null) {
                 return;
             }
@@ -378,7 +404,7 @@ public final class ReplicaLink implements AutoCloseable {
             if (answer == null || answer.body().put(bytes.nioBuffer()).hasRemaining()) {
                 return;
             }
-            Caller caller = take(id);
+            Caller caller = callers.remove(id);
             if (caller != null) {
                 caller.answered(
                         answer.namesTip(),
@@ -389,7 +415,7 @@ public final class ReplicaLink implements AutoCloseable {
         /** Gives back the room of the large answers that nobody waits for any more, the complete ones among them. */
         private void forgetCancelled() {
             for (int id : List.copyOf(arriving.keySet())) {
-                if (find(id) == null) {
+                if (callers.get(id) == null) {
                     largeAnswers.giveBack(arriving.remove(id).body().capacity());
                 }
             }

@@ -1,0 +1,36 @@
+package tipfleet.protocol.roster;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import tipfleet.protocol.Timing;
+
+/**
+ * The gateways that one coordinator node has heard lately. It is not logged: every node hears the same reports, and two
+ * that disagree only make the load a little uneven. One thread at a time may use it.
+ */
+public final class GatewayLoads {
+    public static final long REPORT_INTERVAL = Timing.SECOND;
+
+    static final long FORGOTTEN_AFTER = 3 * REPORT_INTERVAL;
+
+    /** Added to each rate, so that idle gateways are spread evenly, and a few requests move no share. */
+    private static final long IDLE_RATE = 100;
+
+    private record Heard(double weight, long nanos) {}
+
+    private final NavigableMap<Long, Heard> gateways = new TreeMap<>();
+
+    /** Returns that gateway's stretch. */
+    public LoadStretch report(GatewayLoad load, long nowNanos) {
+        gateways.values().removeIf(heard -> nowNanos - heard.nanos() > FORGOTTEN_AFTER);
+        double weight = IDLE_RATE + Math.clamp(load.requestsPerSecond(), 0, Integer.MAX_VALUE);
+        gateways.put(load.id(), new Heard(weight, nowNanos));
+        double before = sum(gateways.headMap(load.id(), false));
+        double total = sum(gateways);
+        return new LoadStretch(before / total, (before + weight) / total, gateways.size());
+    }
+
+    private static double sum(NavigableMap<Long, Heard> some) {
+        return some.values().stream().mapToDouble(Heard::weight).sum();
+    }
+}

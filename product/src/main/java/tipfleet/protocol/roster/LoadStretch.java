@@ -1,0 +1,15 @@
+package tipfleet.protocol.roster;
+
+/**
+ * Where one gateway's requests lie when those of all gateways are laid end to end, on a line from 0 to 1.
+ *
+ * @param gateways how many the node that dealt it knows of
+ */
+public record LoadStretch(double from, double to, int gateways) {
+    public static final LoadStretch WHOLE = new LoadStretch(0, 1, 1);
+
+    /** The part of this stretch that lies between those points. */
+    public double partBetween(double start, double end) {
+        return Math.max(0, Math.min(to, end) - Math.max(from, start)) / (to - from);
+    }
+}

@@ -1,0 +1,85 @@
+package tipfleet.runtime.control;
+
+import static tipfleet.runtime.net.CredentialRole.GATEWAY;
+
+import io.netty.channel.EventLoop;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.roster.GatewayLoad;
+import tipfleet.protocol.roster.GatewayLoads;
+import tipfleet.protocol.roster.LoadStretch;
+import tipfleet.runtime.control.Downlink.ForLoad;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.net.Service;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.MonotonicClock;
+
+/** How a gateway learns its part of the load: it tells every coordinator node its rate, and each replies. */
+public final class LoadLinks implements AutoCloseable {
+    public static final Service<GatewayLoad, ForLoad> SERVICE =
+            Service.of("load/1", GatewayLoad.class, ForLoad.class, 1 << 16).dialledBy(GATEWAY);
+
+    private static final LoadStretch UNHEARD = new LoadStretch(0, 1, 0);
+
+    private final long id = ThreadLocalRandom.current().nextLong();
+    private final Map<Outbox<GatewayLoad>, LoadStretch> nodes = new LinkedHashMap<>();
+    private final LongSupplier requests;
+    private final Consumer<LoadStretch> listener;
+    private final CoordinatorLinks links;
+    private final Future<?> timer;
+    private long counted;
+    private long countedNanos = MonotonicClock.nanos();
+    private long perSecond;
+
+    /**
+     * @param requests counts all that the gateway has had
+     * @param listener runs on the loop, and must not block. The last stretch stands during an outage
+     */
+    public LoadLinks(
+            Network network, EventLoop loop, Seats seats, LongSupplier requests, Consumer<LoadStretch> listener) {
+        this.requests = requests;
+        this.listener = listener;
+        links = new CoordinatorLinks(network, loop, seats, SERVICE, this::opened, this::replied, nodes::remove);
+        long interval = GatewayLoads.REPORT_INTERVAL;
+        timer = loop.scheduleWithFixedDelay(Lifecycle.orCrash(this::report), interval, interval, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void close() {
+        timer.cancel(false);
+        links.close();
+    }
+
+    private void opened(Outbox<GatewayLoad> node) {
+        nodes.put(node, UNHEARD);
+        node.send(new GatewayLoad(id, perSecond));
+    }
+
+    private void report() {
+        long count = requests.getAsLong();
+        long nowNanos = MonotonicClock.nanos();
+        perSecond = (perSecond + Math.round((count - counted) * 1e9 / (nowNanos - countedNanos))) / 2;
+        counted = count;
+        countedNanos = nowNanos;
+        nodes.keySet().stream().toList().forEach(node -> node.send(new GatewayLoad(id, perSecond)));
+    }
+
+    /** A node that has just started, or is cut off from some gateways, knows fewer than another. */
+    private void replied(Outbox<GatewayLoad> node, LoadStretch stretch) {
+        nodes.put(node, stretch);
+        int most = nodes.values().stream()
+                .map(LoadStretch::gateways)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        if (stretch.gateways() == most) {
+            listener.accept(stretch);
+        }
+    }
+}

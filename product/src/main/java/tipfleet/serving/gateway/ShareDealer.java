@@ -1,0 +1,139 @@
+package tipfleet.serving.gateway;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.roster.LoadStretch;
+import tipfleet.protocol.roster.Roster;
+import tipfleet.protocol.roster.RosterEntry;
+import tipfleet.protocol.shard.OwnerTracker;
+import tipfleet.protocol.shard.Owners;
+
+/**
+ * Works out a gateway's {@link Share}. Pure; one thread owns it.
+ *
+ * <p>The cells lie end to end on one line, each as long as it has replicas, and the gateways on another, each as long as it
+ * has requests. A gateway sends to the cells beside it, so every replica gets the same load whatever the rates:
+ *
+ * <pre>
+ * cells     |     0     |    1    |      2      |    3    |
+ * gateways  |  a  |     b     |   c   |         d         |     b sends half to cell 0 and half to cell 1
+ * </pre>
+ *
+ * Each cell has an owner of every shard, so a second cell is always linked, for hedges. Replicas that have just left still
+ * count towards their cell, so a fault moves no share.
+ */
+final class ShareDealer {
+    /** How a share is coping. */
+    enum Health {
+        WELL,
+        /** Its replicas serve, but few of them keep up. */
+        SATURATED,
+        /** Few of its replicas serve. */
+        DEAD
+    }
+
+    /** A cell stays linked for this long after it was last needed, so that a wavering rate opens no links. */
+    static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Time for one more cell's links to open, before the next is tried. */
+    static final long WIDENING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A smaller part of a gateway's calls is not worth a cell's links. */
+    private static final double LEAST_PART = 0.05;
+
+    private static final int FEWEST_CELLS = 2;
+
+    private record Start(long incarnation, long servingSinceNanos) {}
+
+    private final OwnerTracker tracker = new OwnerTracker();
+    private Map<String, Start> starts = Map.of();
+    private long[] neededNanos = new long[0];
+    private int extraCells;
+    private long widenedNanos = Timing.LONG_AGO;
+    private long troubledNanos = Timing.LONG_AGO;
+
+    Share deal(Roster roster, LoadStretch stretch, Health health, long nowNanos) {
+        Owners owners =
+                tracker.update(roster.replicas().stream().map(RosterEntry::id).toList(), nowNanos);
+        double[] parts = parts(owners, stretch);
+        widen(health, parts.length, nowNanos);
+        markNeeded(parts, nowNanos);
+        List<Endpoint> linked = roster.replicas().stream()
+                .filter(entry -> nowNanos - neededNanos[owners.cellOf(entry.id())] < LINGER_NANOS)
+                .map(entry -> entry.addresses().queries())
+                .toList();
+        return new Share(linked, owners, Arrays.stream(parts).boxed().toList(), coldSince(roster, nowNanos));
+    }
+
+    private static double[] parts(Owners owners, LoadStretch stretch) {
+        if (owners.cells() == 1) {
+            return new double[] {1};
+        }
+        double[] lengths = new double[owners.cells()];
+        owners.replicas()
+                .forEach(id -> lengths[owners.cellOf(id)] += 1.0 / owners.replicas().size());
+        double[] parts = new double[lengths.length];
+        double start = 0;
+        for (int cell = 0; cell < parts.length; cell++) {
+            double part = stretch.partBetween(start, start + lengths[cell]);
+            boolean sliver = part < LEAST_PART && part * (stretch.to() - stretch.from()) < LEAST_PART * lengths[cell];
+            parts[cell] = sliver ? 0 : part;
+            start += lengths[cell];
+        }
+        double kept = Arrays.stream(parts).sum();
+        return Arrays.stream(parts).map(part -> part / kept).toArray();
+    }
+
+    /** When the whole fleet is saturated, more links only cost more. So saturation adds one cell, and death any number. */
+    private void widen(Health health, int cells, long nowNanos) {
+        if (health == Health.WELL) {
+            extraCells = nowNanos - troubledNanos < LINGER_NANOS ? extraCells : 0;
+            return;
+        }
+        troubledNanos = nowNanos;
+        if (nowNanos - widenedNanos >= WIDENING_NANOS && extraCells < (health == Health.DEAD ? cells : 1)) {
+            widenedNanos = nowNanos;
+            extraCells++;
+        }
+    }
+
+    private void markNeeded(double[] parts, long nowNanos) {
+        if (neededNanos.length != parts.length) {
+            neededNanos = new long[parts.length];
+            Arrays.fill(neededNanos, Timing.LONG_AGO);
+        }
+        int first = 0;
+        while (parts[first] == 0) {
+            first++;
+        }
+        long used = Arrays.stream(parts).filter(part -> part > 0).count();
+        for (int i = 0; i < Math.max(used, FEWEST_CELLS) + extraCells; i++) {
+            neededNanos[(first + i) % parts.length] = nowNanos;
+        }
+    }
+
+    /** Those that serve when none did before are warm, or have nobody to spare them. */
+    private Map<String, Long> coldSince(Roster roster, long nowNanos) {
+        Map<String, Start> known = new HashMap<>();
+        for (RosterEntry entry : roster.replicas()) {
+            Start start = starts.get(entry.id());
+            if (start != null && start.incarnation() == entry.incarnation()) {
+                known.put(entry.id(), start);
+            } else if (entry.state() == ReplicaState.SERVING) {
+                known.put(entry.id(), new Start(entry.incarnation(), starts.isEmpty() ? Timing.LONG_AGO : nowNanos));
+            }
+        }
+        starts = known;
+        return known.entrySet().stream()
+                .filter(start -> nowNanos - start.getValue().servingSinceNanos() < Share.SLOW_START_NANOS)
+                .collect(toMap(Map.Entry::getKey, start -> start.getValue().servingSinceNanos()));
+    }
+}
