@@ -50,6 +50,21 @@ class GatewayIT {
     }
 
     @Test
+    void coordinatorDealsTheLoadAmongTheGatewaysThatRun() throws Exception {
+        try (LocalFleet fleet = start("ours", 1, settings -> settings.withGateway("--threads", "1"))) {
+            int port = fleet.settings().balancerPort();
+            List<String> command = new ArrayList<>(Installation.command("gateway", "gateway"));
+            command.addAll(List.of("--dir", fleet.settings().directory().toString(), "--port", "0", "--threads", "1"));
+
+            try (Child _ = Child.start(directory, new ProcessBuilder(command))) {
+                awaitMetric(port, "load_ratio 0.5");
+            }
+
+            awaitMetric(port, "load_ratio 1.0");
+        }
+    }
+
+    @Test
     void passesOnNothingFromStraysInItsListAndNamesThem() throws Exception {
         try (LocalFleet ours = start("ours", 1, settings -> settings);
                 LocalFleet theirs = start("theirs", 2, settings -> settings)) {

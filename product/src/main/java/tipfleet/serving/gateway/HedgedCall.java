@@ -54,9 +54,6 @@ final class HedgedCall implements ProofQueue.Waiter {
     /** Longer than a read from the archive. A query that a live replica keeps for longer may be stuck on its disk. */
     static final long LONG_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** How long a call waits for room when replicas serve, and all are far behind. */
-    private static final long ROOM_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     /** Refusals that say that the fleet lacks time. Asking again adds to its load, as a hedge does. */
     private static final Set<String> LACK_OF_TIME =
             Set.of(Refusals.OVERLOADED.code(), Refusals.NO_HISTORY.code(), Refusals.TOO_SLOW.code());
@@ -169,7 +166,7 @@ final class HedgedCall implements ProofQueue.Waiter {
     }
 
     private void awaitReplica(long nowNanos) {
-        if (forwarder.pool.isFull() && nowNanos - arrivedNanos > ROOM_NANOS) {
+        if (forwarder.pool.isOverloaded(nowNanos)) {
             refuse(lacksTime() ? noAnswer() : Refusals.FLEET_FULL);
         } else {
             forwarder.watch(this);
@@ -258,7 +255,7 @@ final class HedgedCall implements ProofQueue.Waiter {
     private Refused noAnswer() {
         Refused none = Refusals.NO_REPLICA;
         if (lastRefusal == null) {
-            return none;
+            return attempts.isEmpty() && forwarder.pool.serving() > 0 ? Refusals.FLEET_FULL : none;
         }
         String code = lacksTime() && forwarder.pool.serving() > 0 ? lastRefusal.code() : none.code();
         return new Refused(code, none.message() + " (the last said " + lastRefusal.code() + ")");

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Owners;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.FleetId;
-import tipfleet.runtime.os.FleetTie;
+import tipfleet.runtime.net.FleetIdentity;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
@@ -25,17 +25,17 @@ final class ReplicaChooser {
     /** A replica answers a packet's calls together, and this many take it about half a millisecond. */
     static final int MAX_BATCH = 32;
 
-    private static final int DRAWS = 16;
+    private static final int DRAWS = 4;
     private static final int ANY_SHARD = -1;
 
     private final ReplicaPool replicas;
-    private final FleetTie fleet;
+    private final FleetIdentity fleet;
     private @Nullable Shards shards;
     private @Nullable ReplicaLink batchLink;
     private long batchNanos;
     private int batchCalls;
 
-    ReplicaChooser(ReplicaPool replicas, FleetTie fleet) {
+    ReplicaChooser(ReplicaPool replicas, FleetIdentity fleet) {
         this.replicas = replicas;
         this.fleet = fleet;
     }

@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.protocol.Timing;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ final class ReplicaPool implements AutoCloseable {
     /** A new link has this long to open before it counts against its share. */
     private static final long DIALLING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Time for a replica that has stood still to work off its calls. */
+    private static final long OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ReplicaSet set;
     private final LinkPacer pacer;
     private final List<ReplicaLink> retiring = new ArrayList<>();
@@ -39,7 +43,7 @@ final class ReplicaPool implements AutoCloseable {
     private final List<ReplicaLink> open = new ArrayList<>();
     private final List<List<ReplicaLink>> openByCell = new ArrayList<>();
     private final Map<String, ReplicaLink> openById = new HashMap<>();
-    private boolean full;
+    private long fullSinceNanos = Timing.NEVER;
 
     private volatile int serving;
     private volatile Health health = Health.WELL;
@@ -74,9 +78,9 @@ final class ReplicaPool implements AutoCloseable {
         return openById.get(replicaId);
     }
 
-    /** Whether replicas serve, and none has room for a call that has had to wait. */
-    boolean isFull() {
-        return full;
+    /** Whether replicas serve, and for a while none has had room for a call that has had to wait. */
+    boolean isOverloaded(long nowNanos) {
+        return nowNanos - fullSinceNanos > OVERLOAD_NANOS;
     }
 
     boolean anySaysLedgerIsLost() {
@@ -150,7 +154,8 @@ final class ReplicaPool implements AutoCloseable {
             }
         }
         serving = alive;
-        full = alive > 0 && open.stream().allMatch(link -> link.outstanding() >= ReplicaLink.FEW_CALLS);
+        boolean full = alive > 0 && open.stream().allMatch(link -> link.outstanding() >= ReplicaLink.FEW_CALLS);
+        fullSinceNanos = full ? Math.min(fullSinceNanos, nowNanos) : Timing.NEVER;
         if (alive > 0) {
             set.sawServing(nowNanos);
         }

@@ -70,6 +70,11 @@ final class ReplicaSet implements AutoCloseable {
         listed = endpoints;
     }
 
+    /** This gateway's part of all gateways' requests. */
+    double partOfLoad() {
+        return stretch.to() - stretch.from();
+    }
+
     Share share() {
         return share;
     }

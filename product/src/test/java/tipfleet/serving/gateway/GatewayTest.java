@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.serving.admission.Refusals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
 
@@ -27,13 +28,14 @@ import tipfleet.serving.gateway.ScriptedReplica.Mood;
 import tipfleet.serving.http.Wire;
 
 class GatewayTest {
+    private static final int THREADS = 2;
     private static final String BODY = "{\"jsonrpc\":\"2.0\",\"id\":7,\"method\":\"eth_blockNumber\"}";
     private static final String CALL = Wire.post("/rpc", BODY);
     private static final String STREAM = Wire.request("GET", "/v1/stream");
 
     private final ScriptedReplica first = new ScriptedReplica("first");
     private final ScriptedReplica second = new ScriptedReplica("second");
-    private final TestGateway front = new TestGateway(2, () -> tip(1), first.endpoint(), second.endpoint());
+    private final TestGateway front = new TestGateway(THREADS, () -> tip(1), first.endpoint(), second.endpoint());
 
     @BeforeEach
     void awaitBothReplicas() {
@@ -238,7 +240,7 @@ class GatewayTest {
             first.answerKept();
 
             assertThat(client.read().body()).isEqualTo("first 1 /rpc" + BODY);
-            assertThat(first.links()).isEqualTo(1);
+            assertThat(first.links()).isEqualTo(THREADS);
         }
     }
 
@@ -259,6 +261,36 @@ class GatewayTest {
         assertThat(front.send(get("/v1/tip")).at("/error/message")).contains("overloaded");
         assertThat(first.calls.get() + second.calls.get()).isBetween(2, HedgedCall.MAX_ATTEMPTS);
         assertThat(front.metric("replicas_ready")).isEqualTo(2);
+    }
+
+    @Test
+    void refusalKeepsItsCauseWhileReplicasServe() throws IOException {
+        for (ScriptedReplica replica : List.of(first, second)) {
+            replica.refusal = Refusals.NO_HISTORY;
+            replica.mood = Mood.REFUSING;
+        }
+
+        assertThat(front.send(get("/v1/tip")).at("/error/code")).isEqualTo("history_unavailable");
+    }
+
+    @Test
+    void fleetThatLacksTimeGetsFewMoreCallsThanTheClientsSend() throws IOException {
+        first.mood = Mood.REFUSING;
+        second.mood = Mood.REFUSING;
+        int requests = 0;
+
+        try (Wire client = new Wire(front.port())) {
+            for (int round = 0; round < 3; round++) {
+                client.send(get("/v1/tip").repeat(30));
+                for (int i = 0; i < 30; i++, requests++) {
+                    assertThat(client.read().at("/error/code")).isEqualTo("overloaded");
+                }
+            }
+        }
+
+        assertThat(first.calls.get() + second.calls.get())
+                .as("free retries would make it %d", requests * HedgedCall.MAX_ATTEMPTS)
+                .isLessThan(requests * 3);
     }
 
     @ParameterizedTest
@@ -321,6 +353,23 @@ class GatewayTest {
 
             eventually().until(() -> client.event().get("event").equals("unavailable"));
             assertThat(client.closedByServer()).isTrue();
+        }
+    }
+
+    @Test
+    void subscriberThatNeverReadsCostsLittleHoldsUpNobodyAndIsDropped() throws IOException {
+        onlyFirst();
+        first.flooding = true;
+        try (Wire subscriber = new Wire(front.port()).send(STREAM)) {
+            eventually().until(() -> first.calls.get() > 1);
+
+            assertThat(front.send(get("/v1/blocks/1")).body()).isEqualTo("first 1 /v1/blocks/1");
+            eventually()
+                    .until(() -> front.send(get("/metrics")).body().contains("{reason=\"slow_reader\"} 1"));
+            assertThat(first.calls.get())
+                    .as("events of 50 kB that were fetched, which only the sockets' buffers may hold")
+                    .isLessThan(400);
+            assertThat(subscriber.readHead().status()).isEqualTo(200);
         }
     }
 

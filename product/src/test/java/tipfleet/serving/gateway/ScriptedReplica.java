@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.serving.admission.TipGate.Refused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
@@ -57,6 +58,10 @@ final class ScriptedReplica implements AutoCloseable {
     final List<Kept> kept = new CopyOnWriteArrayList<>();
     final QueryServer server;
     volatile Mood mood = Mood.ANSWERING;
+    volatile Refused refusal = Refusals.OVERLOADED;
+
+    /** Whether a stream always has more to send, and much of it. */
+    volatile boolean flooding;
 
     private final Set<Channel> links = ConcurrentHashMap.newKeySet();
     private final EventLoopGroup loop = Transport.eventLoops("scripted-replica", 1);
@@ -149,12 +154,13 @@ final class ScriptedReplica implements AutoCloseable {
         String echo = name + " " + epoch + " " + call.target()
                 + new String(call.body().array(), UTF_8);
         String padded = call.route() instanceof Route.BlockTransactions ? echo + " ".repeat(300_000) : echo;
-        String body = call.route() instanceof Route.Stream ? "event: tip\ndata: " + name + "\n\n\n=here" : padded;
+        String event = "event: tip\ndata: " + name + (flooding ? " ".repeat(50_000) + "\n\n\n+here" : "\n\n\n=here");
+        String body = call.route() instanceof Route.Stream ? event : padded;
         Runnable answer = () ->
                 to.answered(new TipName(epoch, new BlockName(0, block)), new Answer(Status.OK, UTF_8.encode(body)));
         switch (mood == Mood.ERRATIC ? drawMood() : mood) {
             case ANSWERING -> answer.run();
-            case REFUSING, UNREADY -> to.refused(Refusals.OVERLOADED);
+            case REFUSING, UNREADY -> to.refused(refusal);
             case HANGING_UP -> links.forEach(Channel::close);
             case BABBLING -> links.forEach(link -> link.writeAndFlush(Unpooled.copiedBuffer("SSH-2.0\r\n", UTF_8)));
             case WORKING -> kept.add(new Kept(to, answer));

@@ -34,11 +34,14 @@ public final class TestGateway implements AutoCloseable, TipProofs {
         this(threads, TestServer.NETWORK, tip, replicas);
     }
 
+    /** With no replicas, it waits for a roster. */
     public TestGateway(int threads, Network network, Supplier<TipId> tip, Endpoint... replicas) {
         this.tip = tip;
         loops = Transport.eventLoops("test-gateway", threads);
         gateway = new Gateway(GatewaySettings.onLoopback(0), network, this, Gateway.Extensions.NONE, loops);
-        gateway.setReplicas(List.of(replicas));
+        if (replicas.length > 0) {
+            gateway.setReplicas(List.of(replicas));
+        }
         loops.scheduleWithFixedDelay(this::poll, 0, 1, TimeUnit.MILLISECONDS);
     }
 

@@ -1,0 +1,32 @@
+package tipfleet.protocol.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class GatewayLoadsTest {
+    private final GatewayLoads loads = new GatewayLoads();
+
+    @Test
+    void stretchesLieEndToEndInProportionToTheRates() {
+        loads.report(new GatewayLoad(2, 2_900), 0);
+
+        assertThat(loads.report(new GatewayLoad(1, 900), 0)).isEqualTo(new LoadStretch(0, 0.25, 2));
+        assertThat(loads.report(new GatewayLoad(2, 2_900), 0)).isEqualTo(new LoadStretch(0.25, 1, 2));
+    }
+
+    @Test
+    void idleGatewaysAreSpreadEvenlyAndSoAreThoseWithNonsenseRates() {
+        loads.report(new GatewayLoad(1, 0), 0);
+
+        assertThat(loads.report(new GatewayLoad(2, Long.MIN_VALUE), 0)).isEqualTo(new LoadStretch(0.5, 1, 2));
+    }
+
+    @Test
+    void silentGatewaysPartGoesToTheOthers() {
+        loads.report(new GatewayLoad(1, 5_000), 0);
+
+        assertThat(loads.report(new GatewayLoad(2, 5_000), GatewayLoads.FORGOTTEN_AFTER + 1))
+                .isEqualTo(LoadStretch.WHOLE);
+    }
+}

@@ -1,0 +1,136 @@
+package tipfleet.serving.gateway;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static tipfleet.protocol.Timing.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.roster.GatewayLoad;
+import tipfleet.protocol.roster.GatewayLoads;
+import tipfleet.protocol.roster.LoadStretch;
+import tipfleet.protocol.roster.Roster;
+import tipfleet.protocol.shard.Owners;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.serving.gateway.ShareDealer.Health;
+
+class ShareDealerTest {
+    private static final LoadStretch SIXTEENTH = new LoadStretch(0.3, 0.3625, 16);
+
+    private final ShareDealer dealer = new ShareDealer();
+
+    @ParameterizedTest
+    @CsvSource({"400, 16, 1", "400, 15, 1", "400, 16, 10", "400, 3, 2", "150, 6, 3", "1000, 40, 5", "1000, 1, 1"})
+    void everyReplicaGetsAboutTheMeanLoadWhateverTheGatewaysRates(int replicas, int gateways, int mostOverLeast) {
+        Random random = new Random(replicas + gateways);
+        List<GatewayLoad> reports = IntStream.range(0, gateways)
+                .mapToObj(_ -> new GatewayLoad(random.nextLong(), random.nextLong(10_000, 10_000L * mostOverLeast + 1)))
+                .toList();
+        GatewayLoads loads = new GatewayLoads();
+        reports.forEach(report -> loads.report(report, 0));
+        Owners owners = Owners.of(ids(replicas));
+        double[] cellLoads = new double[owners.cells()];
+
+        for (GatewayLoad report : reports) {
+            Share share = new ShareDealer().deal(roster(ids(replicas)), loads.report(report, 0), Health.WELL, 0);
+            for (int call = 0; call < 1000; call++) {
+                cellLoads[share.cellAt(call / 1000.0)] += report.requestsPerSecond() / 1000.0;
+            }
+        }
+
+        double mean = reports.stream().mapToDouble(GatewayLoad::requestsPerSecond).sum() / replicas;
+        Map<Integer, Long> sizes = ids(replicas).stream().collect(groupingBy(owners::cellOf, counting()));
+        sizes.forEach((cell, size) -> assertThat(cellLoads[cell] / size / mean).isCloseTo(1, within(0.07)));
+    }
+
+    @Test
+    void oneOfSixteenGatewaysLinksToTwoCellsWhichHaveTwoOwnersOfEveryShard() {
+        Share share = deal(ids(400), Health.WELL, 0);
+
+        List<String> linked = share.linked().stream().map(Endpoint::host).toList();
+        assertThat(cellsOf(share)).isEqualTo(2);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            assertThat(share.owners().of(shard)).filteredOn(linked::contains).hasSize(2);
+        }
+    }
+
+    @Test
+    void smallFleetIsUsedWhole() {
+        assertThat(deal(ids(80), Health.WELL, 0).linked()).hasSize(80);
+    }
+
+    @Test
+    void lossAndReturnOfMostReplicasOpensNoLinkToAnotherCell() {
+        Share before = deal(ids(400), Health.WELL, 0);
+
+        Share during = deal(ids(160), Health.WELL, 20 * SECOND);
+        Share after = deal(ids(400), Health.WELL, 40 * SECOND);
+
+        assertThat(before.linked()).containsAll(during.linked()).isEqualTo(after.linked());
+        assertThat(during.cellParts()).isEqualTo(before.cellParts());
+    }
+
+    @Test
+    void cellThatIsNoLongerNeededLingersAndIsThenDropped() {
+        Share before = deal(ids(400), Health.WELL, 0);
+        var elsewhere = new LoadStretch(0.8, 0.8625, 16);
+
+        assertThat(dealer.deal(roster(ids(400)), elsewhere, Health.WELL, SECOND).linked())
+                .containsAll(before.linked());
+        assertThat(dealer.deal(roster(ids(400)), elsewhere, Health.WELL, ShareDealer.LINGER_NANOS)
+                        .linked())
+                .doesNotContainAnyElementsOf(before.linked());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SATURATED, 3", "DEAD, 8"})
+    void shareInTroubleWidensAtOnceAndNarrowsAfterwards(Health trouble, int widest) {
+        assertThat(cellsOf(deal(ids(400), trouble, 0))).isEqualTo(3);
+        for (int second = 1; second < 10; second++) {
+            deal(ids(400), trouble, second * SECOND);
+        }
+
+        assertThat(cellsOf(deal(ids(400), Health.WELL, 10 * SECOND))).isEqualTo(widest);
+        assertThat(cellsOf(deal(ids(400), Health.WELL, 30 * SECOND))).isEqualTo(2);
+    }
+
+    @Test
+    void onlyAReplicaThatJoinsOthersStartsSlowly() {
+        assertThat(deal(ids(2), Health.WELL, 0).warmth("replica-0", 0)).isEqualTo(1);
+
+        Share share = deal(ids(3), Health.WELL, SECOND);
+
+        assertThat(share.warmth("replica-0", SECOND)).isEqualTo(1);
+        assertThat(share.warmth("replica-2", SECOND)).isEqualTo(0.1);
+        assertThat(share.warmth("replica-2", SECOND + Share.SLOW_START_NANOS / 2))
+                .isEqualTo(0.5);
+        assertThat(share.warmth("replica-2", SECOND + Share.SLOW_START_NANOS)).isEqualTo(1);
+    }
+
+    private Share deal(List<String> live, Health health, long nowNanos) {
+        return dealer.deal(roster(live), SIXTEENTH, health, nowNanos);
+    }
+
+    private static long cellsOf(Share share) {
+        return share.linked().stream()
+                .map(port -> share.owners().cellOf(port.host()))
+                .distinct()
+                .count();
+    }
+
+    private static Roster roster(List<String> ids) {
+        return Rosters.of(1, ids, id -> new Endpoint(id, 1));
+    }
+
+    private static List<String> ids(int count) {
+        return IntStream.range(0, count).mapToObj(i -> "replica-" + i).toList();
+    }
+}
