@@ -1,6 +1,5 @@
 package tipfleet.cli;
 
-import tipfleet.runtime.control.LoadLinks;
 import io.netty.channel.EventLoopGroup;
 import java.net.URI;
 import java.nio.file.Path;
@@ -19,9 +18,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.protocol.chain.Endpoint;
-import tipfleet.protocol.roster.Roster;
-import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.control.FleetFile;
+import tipfleet.runtime.control.LoadLinks;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.control.RosterLinks;
 import tipfleet.runtime.control.Seats;
@@ -35,7 +33,6 @@ import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.gateway.Gateway;
 import tipfleet.serving.gateway.GatewaySettings;
 import tipfleet.serving.gateway.ListWatch;
-import tipfleet.serving.gateway.ReplicaUrls;
 import tipfleet.serving.gateway.TipProofs;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.rpc.WebSocketUpgrade;

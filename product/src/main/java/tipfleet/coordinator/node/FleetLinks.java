@@ -1,10 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.runtime.control.Downlink.ForLoad;
-import tipfleet.runtime.control.LoadLinks;
-import tipfleet.protocol.roster.LoadStretch;
-import tipfleet.protocol.roster.GatewayLoads;
-import tipfleet.protocol.roster.GatewayLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,12 +13,17 @@ import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.roster.GatewayLoad;
+import tipfleet.protocol.roster.GatewayLoads;
+import tipfleet.protocol.roster.LoadStretch;
 import tipfleet.protocol.roster.RosterUpdate;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.control.Downlink.ForFeed;
 import tipfleet.runtime.control.Downlink.ForGateway;
+import tipfleet.runtime.control.Downlink.ForLoad;
 import tipfleet.runtime.control.Downlink.ForReplica;
+import tipfleet.runtime.control.LoadLinks;
 import tipfleet.runtime.control.Move;
 import tipfleet.runtime.control.RosterLinks;
 import tipfleet.runtime.control.TipPolls;

@@ -1,11 +1,11 @@
 package tipfleet.runtime.control;
 
-import tipfleet.protocol.roster.LoadStretch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.poll.PollReply;
+import tipfleet.protocol.roster.LoadStretch;
 import tipfleet.protocol.roster.RosterUpdate;
 
 /** What a coordinator node sends on a link: a message of the protocol, or news of nodes that have been replaced. */

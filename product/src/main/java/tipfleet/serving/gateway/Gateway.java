@@ -1,7 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.protocol.roster.LoadStretch;
-import tipfleet.protocol.roster.Roster;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
@@ -13,8 +11,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.poll.PollResult;
+import tipfleet.protocol.roster.LoadStretch;
+import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.net.Network;
-import tipfleet.runtime.os.Lifecycle;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.http.QueryServer;

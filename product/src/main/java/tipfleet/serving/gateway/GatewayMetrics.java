@@ -18,9 +18,14 @@ final class GatewayMetrics {
         cacheHits = counter("cache_hits_total", "Requests answered without asking a replica.");
         retries =
                 counter("retries_total", "Attempts sent because the earlier ones were refused, broke or fell silent.");
-        Metrics.gauge(registry, "tipfleet_gateway_replicas", "Replicas that it links to.", () -> replicas.linked().size());
+        Metrics.gauge(
+                registry,
+                "tipfleet_gateway_replicas",
+                "Replicas that it links to.",
+                () -> replicas.linked().size());
         Metrics.gauge(registry, "tipfleet_gateway_replicas_ready", "Replicas in the rotation.", replicas::serving);
-        Metrics.gauge(registry, "tipfleet_gateway_load_ratio", "Its part of all gateways' requests.", replicas::partOfLoad);
+        Metrics.gauge(
+                registry, "tipfleet_gateway_load_ratio", "Its part of all gateways' requests.", replicas::partOfLoad);
         Metrics.gauge(
                 registry,
                 "tipfleet_gateway_hedge_delay_seconds",

@@ -7,8 +7,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Owners;
 import tipfleet.protocol.shard.Shards;
-import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.net.FleetIdentity;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
@@ -150,7 +150,8 @@ final class ReplicaChooser {
         @Nullable
         ReplicaLink ownerOf(int shard) {
             List<String> owners = share.owners().of(shard);
-            ReplicaLink link = first(owners, owner -> share.owners().cellOf(owner.replicaId()) == cell && isWarm(owner));
+            ReplicaLink link =
+                    first(owners, owner -> share.owners().cellOf(owner.replicaId()) == cell && isWarm(owner));
             link = link != null ? link : first(owners, this::isWarm);
             link = link != null ? link : first(owners, this::keepsUp);
             if (link != null) {

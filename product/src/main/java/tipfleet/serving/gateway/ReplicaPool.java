@@ -1,6 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.protocol.Timing;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.serving.gateway.ShareDealer.Health;
 import tipfleet.serving.link.LinkPacer;

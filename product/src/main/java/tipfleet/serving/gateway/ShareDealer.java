@@ -79,7 +79,8 @@ final class ShareDealer {
         }
         double[] lengths = new double[owners.cells()];
         owners.replicas()
-                .forEach(id -> lengths[owners.cellOf(id)] += 1.0 / owners.replicas().size());
+                .forEach(id ->
+                        lengths[owners.cellOf(id)] += 1.0 / owners.replicas().size());
         double[] parts = new double[lengths.length];
         double start = 0;
         for (int cell = 0; cell < parts.length; cell++) {

@@ -219,7 +219,8 @@ public final class ReplicaLink implements AutoCloseable {
         long silence = silenceNanos(nowNanos);
         if (silence > REDIAL_SILENCE_NANOS) {
             channel.close();
-        } else if (Math.max(silence, backlog.nanos(nowNanos)) > PROBE_NANOS || nowNanos - heardNanos > (isReady() ? IDLE_PING_NANOS : unreadyPingNanos)) {
+        } else if (Math.max(silence, backlog.nanos(nowNanos)) > PROBE_NANOS
+                || nowNanos - heardNanos > (isReady() ? IDLE_PING_NANOS : unreadyPingNanos)) {
             ping();
         }
         if (!cancelled.isEmpty() && nowNanos - cancelledNanos > CANCEL_NANOS) {

@@ -1,6 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.serving.admission.Refusals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
 
@@ -24,6 +23,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.gateway.ScriptedReplica.Mood;
 import tipfleet.serving.http.Wire;
 
@@ -198,7 +198,8 @@ class GatewayTest {
         try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
             eventually().until(first::isKeepingACall);
             first.mood = Mood.ANSWERING;
-            front.send(get("/v1/blocks/2"));
+            client.send(get("/v1/blocks/2"));
+            eventually().until(() -> first.calls.get() == 2);
             front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
 
             assertThat(client.read().body()).isEqualTo("second 1 /v1/blocks/1");
@@ -364,8 +365,7 @@ class GatewayTest {
             eventually().until(() -> first.calls.get() > 1);
 
             assertThat(front.send(get("/v1/blocks/1")).body()).isEqualTo("first 1 /v1/blocks/1");
-            eventually()
-                    .until(() -> front.send(get("/metrics")).body().contains("{reason=\"slow_reader\"} 1"));
+            eventually().until(() -> front.send(get("/metrics")).body().contains("{reason=\"slow_reader\"} 1"));
             assertThat(first.calls.get())
                     .as("events of 50 kB that were fetched, which only the sockets' buffers may hold")
                     .isLessThan(400);

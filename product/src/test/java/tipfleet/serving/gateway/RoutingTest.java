@@ -120,7 +120,8 @@ class RoutingTest {
 
     /** Waits until a run of fresh hashes are all answered by their first owners. */
     private void routeByKey() {
-        front.gateway.setRoster(Rosters.of(1, replicas.keySet(), id -> replicas.get(id).endpoint()));
+        front.gateway.setRoster(
+                Rosters.of(1, replicas.keySet(), id -> replicas.get(id).endpoint()));
         eventually().until(() -> {
             for (int i = 0; i < 8; i++) {
                 Hash hash = hash(ThreadLocalRandom.current().nextLong());

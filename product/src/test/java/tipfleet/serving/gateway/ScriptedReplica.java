@@ -1,6 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.serving.admission.TipGate.Refused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
@@ -21,6 +20,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.Refusals;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.QueryMetrics;

@@ -46,7 +46,8 @@ class ShareDealerTest {
             }
         }
 
-        double mean = reports.stream().mapToDouble(GatewayLoad::requestsPerSecond).sum() / replicas;
+        double mean =
+                reports.stream().mapToDouble(GatewayLoad::requestsPerSecond).sum() / replicas;
         Map<Integer, Long> sizes = ids(replicas).stream().collect(groupingBy(owners::cellOf, counting()));
         sizes.forEach((cell, size) -> assertThat(cellLoads[cell] / size / mean).isCloseTo(1, within(0.07)));
     }
