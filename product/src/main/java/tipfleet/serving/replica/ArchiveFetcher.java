@@ -54,7 +54,8 @@ final class ArchiveFetcher implements AutoCloseable {
             suppliedNanos = now;
         }
         boolean peersAreSilent = now - suppliedNanos >= PATIENCE.toNanos();
-        for (BlockInfo block : wanted) {
+        // Peers are asked from the other end. Racing them for the same blocks would keep them looking silent.
+        for (BlockInfo block : wanted.reversed()) {
             long waited = now - waitingSinceNanos.computeIfAbsent(block, _ -> now);
             boolean overdue = waited >= LONGEST_PATIENCE.toNanos()
                     || (peersAreSilent && (archiveSupplies || waited >= PATIENCE.toNanos()));

@@ -1,5 +1,6 @@
 package tipfleet.serving.replica;
 
+import tipfleet.protocol.chain.Tip;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,6 +36,9 @@ final class Importer implements AutoCloseable {
 
     /** A replica that lacks more settled blocks than this skips those that the archive has sealed. */
     private static final int MOST_REPLAYED = 32;
+
+    /** A served block that is further below the tip holds nothing back, so peers send it only as they have time. */
+    private static final int URGENT_BELOW_TIP = 2;
 
     private static final String OTHER_FINAL_CHAIN = "its final blocks are of a history that the coordinator has lost;"
             + " keep its data folder for `tipfleet export`, and start it on an empty one";
@@ -218,7 +222,9 @@ final class Importer implements AutoCloseable {
                 .filter(Registered::served)
                 .map(Registered::block)
                 .toList();
-        fetcher.want(missing, live::contains);
+        Tip tip = planned.tip();
+        long oldHeight = tip == null ? Long.MIN_VALUE : tip.block().height() - URGENT_BELOW_TIP;
+        fetcher.want(missing, block -> live.contains(block) && (block.height() >= oldHeight || !served.contains(block)));
         archiveFetcher.want(missing.stream()
                 .filter(block -> served.contains(block) || !live.contains(block))
                 .toList());

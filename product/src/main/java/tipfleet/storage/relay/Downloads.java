@@ -1,5 +1,6 @@
 package tipfleet.storage.relay;
 
+import java.util.stream.Stream;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Collections;
@@ -29,7 +30,7 @@ final class Downloads implements Connection.Handler {
     /** Counts of stalls climb a tree a level at a time, and changes within this time share a message. */
     private static final Duration REPORT_GAP = Duration.ofMillis(100);
 
-    /** An old block is asked of one source, since each would hash the whole file, and of one more after each wait. */
+    /** An old block is asked of one serving source, since each would hash the whole file, and of one more after each wait. */
     private static final Duration NEXT_SOURCE_AFTER = Duration.ofMillis(250);
 
     /** Longer than a block's first chunks take to cross a fleet, since the whole fleet may then dial the feeds. */
@@ -212,7 +213,9 @@ final class Downloads implements Connection.Handler {
                     .filter(source -> !download.asked.contains(source))
                     .forEach(source -> ask(download, source));
         } else if (download.asked.isEmpty()) {
-            nextSource(download).ifPresent(source -> ask(download, source));
+            Stream.concat(nextSource(download).stream(), links.others().stream())
+                    .distinct()
+                    .forEach(source -> ask(download, source));
         }
     }
 

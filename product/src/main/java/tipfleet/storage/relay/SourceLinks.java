@@ -87,6 +87,13 @@ final class SourceLinks {
         return Stream.concat(serving.stream(), connected().stream()).distinct().toList();
     }
 
+    /** The connected sources that are not known to serve. When many replicas return at once, these are their fellows. */
+    List<Connection> others() {
+        return connections(sources.relays().stream()
+                .filter(peer -> !sources.serving().contains(peer))
+                .toList());
+    }
+
     void close() {
         links.values().forEach(link -> link.dialer.close());
         links.clear();

@@ -2,7 +2,7 @@ package tipfleet.storage.relay;
 
 /**
  * Paces the old blocks that one source sends. Live chunks are never delayed, but they are charged, so old blocks get
- * nothing while a live one passes through and at most the rate otherwise. Pure.
+ * nothing while a live one passes through, and otherwise only what the source can spare. Pure.
  */
 final class Throttle {
     /** About a quarter of a core. A replica that rebuilds draws on several sources. */
@@ -17,8 +17,9 @@ final class Throttle {
         credit = new Credit(MAX_CREDIT_NANOS, MAX_DEBT_NANOS, nowNanos);
     }
 
-    void charge(int bytes, long nowNanos) {
-        credit.spend(bytes * 1_000_000_000L / BYTES_PER_SECOND, nowNanos);
+    /** With little to spare, the cap on debt still lets a chunk go every 50 ms. */
+    void charge(int bytes, long spareBytesPerSecond, long nowNanos) {
+        credit.spend(bytes * 1_000_000_000L / Math.clamp(spareBytesPerSecond, 1, BYTES_PER_SECOND), nowNanos);
     }
 
     /** How long the next old chunk must wait. */

@@ -1,5 +1,6 @@
 package tipfleet.storage.relay;
 
+import tipfleet.runtime.os.Headroom;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -210,7 +211,7 @@ final class Uploads implements Connection.Handler {
             return;
         }
         int bytes = share.file.length(request.chunk());
-        throttle.charge(bytes, System.nanoTime());
+        throttle.charge(bytes, Headroom.spareBytesPerSecond(), System.nanoTime());
         metrics.sentBytes.inc(bytes);
         sink.send(new Message.ChunkOut(
                 share.digest, request.chunk(), share.file.region(request.chunk()), Delivery.REQUESTED));
