@@ -42,9 +42,13 @@ public final class Training {
             String recording = "-XX:AOTConfiguration=" + scratch.directory().resolve("recording");
             watchReplica(scratch.directory().resolve("fleet"), "-XX:AOTMode=record", recording);
             List<String> command = withJvmOptions(
-                    Installation.command(ROLE, ROLE), "-XX:AOTMode=create", recording, "-XX:AOTCache=" + unfinished,
+                    Installation.command(ROLE, ROLE),
+                    "-XX:AOTMode=create",
+                    recording,
+                    "-XX:AOTCache=" + unfinished,
                     // Machine code would fit only this kind of processor.
-                    "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:-AOTAdapterCaching");
             Process maker =
                     new ProcessBuilder(command).redirectErrorStream(true).start();
             List<String> output = maker.inputReader().readAllLines();

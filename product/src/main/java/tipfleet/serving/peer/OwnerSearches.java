@@ -37,6 +37,7 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
     private static final int SEARCHES_PER_HEDGE = 20;
     private static final int MOST_SAVED_HEDGES = 50;
     private static final int MOST_UNDER_WAY = 512;
+    private static final int MOST_ASKED = 3;
 
     private final Network network;
     private final EventLoop loop;
@@ -111,14 +112,15 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
 
     private final class Race {
         private final CompletableFuture<Findings> result = new CompletableFuture<>();
-        private final List<String> unasked;
+        private final List<String> unasked = new ArrayList<>();
+        private final List<String> owners;
         private final Search search;
         private Findings best;
         private int pending;
         private @Nullable Future<?> timer;
 
         Race(List<String> owners, Search search) {
-            this.unasked = new ArrayList<>(owners);
+            this.owners = owners;
             this.search = search;
             this.best = new Findings(List.of(), search.top());
         }
@@ -129,6 +131,7 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
                 return;
             }
             underWay++;
+            owners.stream().filter(endpoints::containsKey).limit(MOST_ASKED).forEach(unasked::add);
             credit = Math.min(credit + 1, SEARCHES_PER_HEDGE * MOST_SAVED_HEDGES);
             SearchLink first = unasked.isEmpty() ? null : links.get(unasked.getFirst());
             if (first != null && first.backlogNanos(System.nanoTime()) > HEDGE_NANOS) {

@@ -1,6 +1,5 @@
 package tipfleet.serving.replica;
 
-import tipfleet.protocol.chain.Tip;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.replica.ImportPlan;
@@ -224,7 +224,8 @@ final class Importer implements AutoCloseable {
                 .toList();
         Tip tip = planned.tip();
         long oldHeight = tip == null ? Long.MIN_VALUE : tip.block().height() - URGENT_BELOW_TIP;
-        fetcher.want(missing, block -> live.contains(block) && (block.height() >= oldHeight || !served.contains(block)));
+        fetcher.want(
+                missing, block -> live.contains(block) && (block.height() >= oldHeight || !served.contains(block)));
         archiveFetcher.want(missing.stream()
                 .filter(block -> served.contains(block) || !live.contains(block))
                 .toList());

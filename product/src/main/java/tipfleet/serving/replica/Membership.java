@@ -1,6 +1,7 @@
 package tipfleet.serving.replica;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tipfleet.protocol.ReplicaState;
@@ -22,6 +23,7 @@ final class Membership {
     private volatile Roster roster = Roster.EMPTY;
 
     private Owners owners = Owners.NONE;
+    private Set<String> live = Set.of();
     private List<String> active = List.of();
 
     Membership(String self, OwnerSearches peers) {
@@ -29,33 +31,40 @@ final class Membership {
         this.peers = peers;
     }
 
-    /** Never blocks. */
-    void rosterChanged(Roster newest) {
+    /** Never blocks. Returns whether the fleet has shrunk, so that shards may need a stand-in at once. */
+    boolean rosterChanged(Roster newest) {
+        boolean shrunk = newest.replicas().size() < roster.replicas().size();
         roster = newest;
         peers.replicasChanged(newest.replicas().stream()
                 .collect(Collectors.toMap(
                         RosterEntry::id, entry -> entry.addresses().queries())));
+        return shrunk;
     }
 
     /** The store's background tasks, and one that tells it its duties. */
-    List<Upkeep.Task> tasks(BlockStore store) {
-        return Stream.concat(Stream.of(new Upkeep.Task("owners", () -> assign(store))), store.upkeep().tasks().stream())
+    List<Upkeep.Task> tasks(BlockStore store, Runnable onAssigned) {
+        return Stream.concat(
+                        Stream.of(new Upkeep.Task("owners", () -> assign(store, onAssigned))),
+                        store.upkeep().tasks().stream())
                 .toList();
     }
 
-    private TaskStep assign(BlockStore store) {
+    private TaskStep assign(BlockStore store, Runnable onAssigned) {
         List<RosterEntry> replicas = roster.replicas();
-        Owners ranked = tracker.update(replicas.stream().map(RosterEntry::id).toList(), System.nanoTime());
+        Set<String> present = replicas.stream().map(RosterEntry::id).collect(Collectors.toSet());
+        Owners ranked = tracker.update(present, System.nanoTime());
         // A replica that catches up or is benched would keep the others waiting for its turn, unless all are such.
         boolean anyServes = replicas.stream().anyMatch(entry -> entry.state() == ReplicaState.SERVING);
         List<String> keepingUp = replicas.stream()
                 .filter(entry -> !anyServes || entry.state() == ReplicaState.SERVING)
                 .map(RosterEntry::id)
                 .toList();
-        if (!ranked.equals(owners) || !keepingUp.equals(active)) {
+        if (!ranked.equals(owners) || !present.equals(live) || !keepingUp.equals(active)) {
+            live = present;
             owners = ranked;
             active = keepingUp;
-            store.assign(new Duties(self, owners, active));
+            store.assign(new Duties(self, owners, live, active));
+            onAssigned.run();
         }
         return TaskStep.IDLE;
     }

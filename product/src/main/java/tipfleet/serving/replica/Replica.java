@@ -45,6 +45,7 @@ public final class Replica implements AutoCloseable {
     private final ReplicaSettings settings;
     private final Membership membership;
     private final BlockStore store;
+    private final UpkeepThreads upkeep;
     private final ChainFile chainFile;
     private final Relay relay;
     private final Importer importer;
@@ -75,7 +76,7 @@ public final class Replica implements AutoCloseable {
         membership = new Membership(settings.id(), peers);
         store = parts.add(BlockStore.open(
                 data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));
-        UpkeepThreads upkeep = parts.add(new UpkeepThreads(settings.id(), membership.tasks(store)));
+        upkeep = parts.add(new UpkeepThreads(settings.id(), membership.tasks(store, this::wakeUpkeep)));
         HistoryMetrics.register(metrics, store, upkeep, peers);
         chainFile = parts.add(
                 new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
@@ -157,6 +158,10 @@ public final class Replica implements AutoCloseable {
         }
     }
 
+    private void wakeUpkeep() {
+        upkeep.wake();
+    }
+
     private NodeReport describe() {
         StoreUsage usage = store.usage();
         return new NodeReport(
@@ -187,7 +192,9 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public void rosterChanged(Roster roster) {
-            membership.rosterChanged(roster);
+            if (membership.rosterChanged(roster)) {
+                wakeUpkeep();
+            }
         }
     }
 

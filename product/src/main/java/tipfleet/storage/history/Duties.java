@@ -1,6 +1,7 @@
 package tipfleet.storage.history;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import tipfleet.protocol.shard.Owners;
@@ -19,8 +20,7 @@ public final class Duties {
     public static final Duties UNKNOWN = new Duties("", Owners.NONE, List.of());
 
     static final int NEVER = Integer.MAX_VALUE;
-
-    private static final int PEERS_ASKED = 3;
+    private static final int FEWEST_ASKED = 2;
 
     private final String self;
     private final Owners owners;
@@ -28,17 +28,27 @@ public final class Duties {
     private final int[] ranks = new int[Shards.COUNT];
     private final int[] turns = new int[Shards.COUNT];
     private final Set<String> isActive;
+    private final List<String> active;
     private final int place;
 
     /** For each place in the sorted list of replicas, how many active ones come before it. */
     private final int[] activeBefore;
 
-    /** Only the {@code active} replicas, which keep up with the tip, are waited for. */
+    /** The duties while no owner is away. */
     public Duties(String self, Owners owners, List<String> active) {
+        this(self, owners, Set.copyOf(owners.replicas()), active);
+    }
+
+    /**
+     * Only the {@code active} replicas, which keep up with the tip, are waited for. One of them stands in for a shard's
+     * owners while none of those is {@code live}. Benching moves no shard, since that would add work to a fleet that is late.
+     */
+    public Duties(String self, Owners owners, Set<String> live, List<String> active) {
         this.self = self;
         this.owners = owners;
 
         isActive = Set.copyOf(active);
+        this.active = active;
         List<String> ring = owners.replicas();
         place = isActive.contains(self) ? ring.indexOf(self) : -1;
         activeBefore = new int[ring.size() + 1];
@@ -47,6 +57,9 @@ public final class Duties {
         }
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             List<String> ranked = owners.of(shard);
+            if (place >= 0 && ranked.stream().noneMatch(live::contains)) {
+                ranked = List.of(Owners.bestOf(shard, active));
+            }
             int rank = ranked.indexOf(self);
             ranks[shard] = rank < 0 ? NEVER : rank;
             turns[shard] = rank < 0
@@ -64,6 +77,16 @@ public final class Duties {
 
     public boolean areKnown() {
         return owners.replicas().contains(self);
+    }
+
+    /** Whether this replica keeps up with the tip. */
+    boolean isActive() {
+        return place >= 0;
+    }
+
+    /** Whether the other duties keep the same parts. Most changes of the roster move only turns. */
+    boolean keepsSameAs(Duties other) {
+        return isShared() == other.isShared() && Arrays.equals(ranks, other.ranks);
     }
 
     boolean isShared() {
@@ -102,20 +125,33 @@ public final class Duties {
         return best;
     }
 
-    /** The other replicas that are likely to have a key's entries, best first. */
+    /**
+     * The other replicas that are likely to have a key's entries, best first. Where few owners are active, the list ends with
+     * the replica that is next in line. It stands in for dead owners, and still has the data if a new owner displaced it.
+     */
     List<String> holders(RunKind kind, long point) {
         if (kind == RunKind.STATES) {
             return List.of();
         }
-        // Everyone keeps the kinds that are not sharded, so any few replicas will do.
+        // Everyone keeps the kinds that are not sharded. Asking the same few for them saves a link to each of the
+        // others.
+        int shard = kind.shard(Shards.slot(kind.isSharded() ? point : Shards.seed(self)));
         List<String> holders = new ArrayList<>();
         int firstActive = 0;
-        for (String id : owners.of(kind.shard(Shards.slot(point)))) {
+        for (String id : owners.of(shard)) {
             if (!id.equals(self)) {
                 // One that is benched or catching up is slow, but still cheaper than the archive.
                 holders.add(isActive.contains(id) ? firstActive++ : holders.size(), id);
             }
         }
-        return holders.subList(0, Math.min(holders.size(), PEERS_ASKED));
+        if (firstActive < FEWEST_ASKED) {
+            List<String> others =
+                    active.stream().filter(id -> !owners.of(shard).contains(id)).toList();
+            String next = others.isEmpty() ? self : Owners.bestOf(shard, others);
+            if (!next.equals(self)) {
+                holders.add(next);
+            }
+        }
+        return holders;
     }
 }

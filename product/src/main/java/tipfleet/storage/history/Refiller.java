@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;
@@ -23,17 +24,17 @@ import tipfleet.storage.run.SizedRun;
  */
 final class Refiller {
     private static final int DOWNLOADS_AT_ONCE = 3;
-    private static final long BATCH_BYTES = 8 << 20;
 
     /** The cache's limit moves without notice, so a plan is made again after this long even if nothing else has changed. */
     private static final long REPLAN_NANOS = 10_000_000_000L;
 
     private record Wanted(Part part, int tier, long bytes) {}
 
-    private record Basis(Catalog catalog, Duties duties, long changes, long period) {}
+    private record Basis(Catalog catalog, long changes, long period) {}
 
     private final SealingJob.Tools tools;
     private final RunMerger merger;
+    private final RefillPace pace;
     private final Queue<Part> toMerge = new ConcurrentLinkedQueue<>();
     private final Deque<Wanted> toDownload = new ArrayDeque<>();
 
@@ -42,9 +43,11 @@ final class Refiller {
 
     private long damagedCount;
     private @Nullable Basis basis;
+    private Duties plannedFor = Duties.UNKNOWN;
     private volatile long missingBytes;
 
-    Refiller(SealingJob.Tools tools, RunMerger merger) {
+    Refiller(SealingJob.Tools tools, RunMerger merger, RefillPace pace) {
+        this.pace = pace;
         this.tools = tools;
         this.merger = merger;
     }
@@ -72,17 +75,11 @@ final class Refiller {
                 || (!toDownload.isEmpty() && toDownload.getFirst().tier() == Retention.EVERYONE);
     }
 
-    /** Whether the next parts are ones for which the gateway sends queries here. */
-    boolean lacksFirstOwned() {
-        return !toDownload.isEmpty() && toDownload.getFirst().tier() == Retention.FIRST_OWNER;
-    }
-
-    TaskStep step(Catalog catalog, Duties duties) throws IOException {
+    /** {@code searched} says whether queries have been reading the archive. */
+    TaskStep step(Catalog catalog, Duties duties, boolean searched) throws IOException {
         Basis now = new Basis(
-                catalog, duties, tools.local().changes(), tools.timing().clock().getAsLong() / REPLAN_NANOS);
-        boolean sameGoal = basis != null
-                && basis.catalog().equals(catalog)
-                && basis.duties().equals(duties);
+                catalog, tools.local().changes(), tools.timing().clock().getAsLong() / REPLAN_NANOS);
+        boolean sameGoal = basis != null && basis.catalog().equals(catalog) && plannedFor.keepsSameAs(duties);
         if (basis == null
                 || !basis.catalog().equals(catalog)
                 || damagedCount != tools.local().damagedCount()) {
@@ -91,21 +88,29 @@ final class Refiller {
         }
         if (!sameGoal || (toDownload.isEmpty() && !now.equals(basis))) {
             basis = now;
+            plannedFor = duties;
             plan(catalog);
         }
-        List<Part> batch = nextBatch();
+        pace.update(
+                toDownload.stream().mapToLong(Wanted::bytes).sum(),
+                Headroom.spareBytesPerSecond(),
+                searched && !toDownload.isEmpty() && toDownload.getFirst().tier() == Retention.FIRST_OWNER);
+        List<Part> batch = nextBatch(duties);
         missingBytes = toDownload.stream().mapToLong(Wanted::bytes).sum();
         fetched.addAll(
                 Parallel.map(batch, DOWNLOADS_AT_ONCE, part -> tools.files().download(part, catalog.shards())));
         return batch.isEmpty() ? TaskStep.IDLE : TaskStep.WORKED;
     }
 
-    private List<Part> nextBatch() {
+    /** A replica that is behind the tip has better uses for its time than its share, which other owners have too. */
+    private List<Part> nextBatch(Duties duties) {
         List<Part> batch = new ArrayList<>();
         long bytes = 0;
-        while (batch.size() < 4 * DOWNLOADS_AT_ONCE
-                && (bytes < BATCH_BYTES || batch.size() < DOWNLOADS_AT_ONCE)
-                && !toDownload.isEmpty()) {
+        while (batch.size() < 4 * DOWNLOADS_AT_ONCE && !toDownload.isEmpty()) {
+            if (toDownload.getFirst().tier() != Retention.EVERYONE
+                    && (!duties.isActive() || bytes > pace.batchBytes())) {
+                break;
+            }
             Wanted next = toDownload.removeFirst();
             if (!tools.local().has(next.part()) && !fetched.contains(next.part())) {
                 bytes += next.bytes();

@@ -38,6 +38,8 @@ final class RemoteSearch {
     /** After this long, owners that lacked a run may have it. */
     private static final long SHORTFALL_NANOS = 1_000_000_000;
 
+    private static final long LATELY_NANOS = 1_000_000_000;
+
     private record Result(Search search, Findings findings, long foundNanos) {}
 
     private final LocalRuns local;
@@ -47,6 +49,8 @@ final class RemoteSearch {
 
     /** Answers never change. This brings one to the query that is tried again, and spares a hot key's owner. */
     private final AtomicReferenceArray<@Nullable Result> recent = new AtomicReferenceArray<>(REMEMBERED);
+
+    private volatile long archiveReadNanos = System.nanoTime() - LATELY_NANOS;
 
     RemoteSearch(LocalRuns local, ArchivedRuns archived, PeerSearch peers) {
         this.local = local;
@@ -69,6 +73,10 @@ final class RemoteSearch {
         } catch (IOException e) {
             throw new HistoryUnavailableException("neither an owner nor the archive gave old history: " + e, e);
         }
+    }
+
+    boolean readArchiveLately() {
+        return System.nanoTime() - archiveReadNanos < LATELY_NANOS;
     }
 
     private Findings askOwners(Search search, Findings here, Duties duties) throws IOException {
@@ -95,6 +103,7 @@ final class RemoteSearch {
             throw new InterruptedIOException("the replica is stopping");
         }
         try {
+            archiveReadNanos = System.nanoTime();
             return searchArchive(search, catalog, SlowReads.deadlineNanos());
         } finally {
             archiveTurns.release();

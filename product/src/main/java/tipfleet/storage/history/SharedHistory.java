@@ -26,11 +26,6 @@ import tipfleet.storage.run.Search;
 public final class SharedHistory implements AutoCloseable {
     private static final long IDLE_POLL_NANOS = 20_000_000_000L;
 
-    /** Receiving 25 MB takes a tenth of a second of a small core. These leave it mostly to queries and imports. */
-    private static final long URGENT_BYTES_PER_CORE_SECOND = 100_000_000;
-
-    private static final long USUAL_BYTES_PER_CORE_SECOND = 20_000_000;
-
     /**
      * What history needs of the rest of a store.
      *
@@ -52,6 +47,7 @@ public final class SharedHistory implements AutoCloseable {
     private final RemoteSearch remote;
     private final SegmentSealer sealer;
     private final RunMerger merger;
+    private final RefillPace refillPace = new RefillPace();
     private final Refiller refiller;
     private final ArchiveCollector collector;
     private final ArchiveScrubber scrubber;
@@ -78,7 +74,7 @@ public final class SharedHistory implements AutoCloseable {
         remote = new RemoteSearch(local, archived, peers);
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog);
-        refiller = new Refiller(tools, merger);
+        refiller = new Refiller(tools, merger, refillPace);
         scrubber = new ArchiveScrubber(
                 tools,
                 host.sealed(),
@@ -141,7 +137,7 @@ public final class SharedHistory implements AutoCloseable {
     }
 
     public TaskStep refill() throws IOException {
-        return duties.areKnown() ? refiller.step(catalog.get(), duties) : TaskStep.IDLE;
+        return duties.areKnown() ? refiller.step(catalog.get(), duties, remote.readArchiveLately()) : TaskStep.IDLE;
     }
 
     /** Deletes replaced runs from the archive, and checks what stays there. */
@@ -156,18 +152,13 @@ public final class SharedHistory implements AutoCloseable {
     }
 
     /** How long {@link #refill}'s thread should rest after downloading so much. Only that thread may ask. */
-    public Duration restAfter(long downloadedBytes) {
-        if (!timing.paced() || lacksEssentials()) {
-            return Duration.ZERO;
-        }
-        long rate = refiller.lacksFirstOwned() ? URGENT_BYTES_PER_CORE_SECOND : USUAL_BYTES_PER_CORE_SECOND;
-        return Duration.ofMillis(
-                1000 * downloadedBytes / (rate * Runtime.getRuntime().availableProcessors()));
+    public Duration restAfter(long downloadedBytes, Duration took) {
+        return !timing.paced() || lacksEssentials() ? Duration.ZERO : refillPace.restAfter(downloadedBytes, took);
     }
 
     /** The room that sealed blocks may be downloaded into. */
     public long roomForBlocks(long cachedBytes) {
-        return duties.areKnown() && retention.wantsEverything() ? retention.refillLimit() - cachedBytes : 0;
+        return duties.isActive() && retention.wantsEverything() ? retention.refillLimit() - cachedBytes : 0;
     }
 
     /** Deletes what a new catalog has made needless. */

@@ -1,6 +1,5 @@
 package tipfleet.storage.relay;
 
-import java.util.stream.Stream;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.ledger.Hash;

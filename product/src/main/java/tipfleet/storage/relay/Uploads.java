@@ -1,6 +1,5 @@
 package tipfleet.storage.relay;
 
-import tipfleet.runtime.os.Headroom;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Headroom;
 
 /** The source's side of the relay: tells sinks what this node has, and sends what they ask for. */
 final class Uploads implements Connection.Handler {

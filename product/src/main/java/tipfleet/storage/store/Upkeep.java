@@ -1,6 +1,7 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -87,6 +88,7 @@ public final class Upkeep {
 
     /** A replica that cannot download its balances serves all the same, through its peers. */
     private TaskStep refill() throws IOException {
+        long startNanos = System.nanoTime();
         long downloadedBefore = counters.downloadedBytes.sum();
         long sealedCount = keeper.window().catalog().settledCount();
         try {
@@ -95,7 +97,8 @@ public final class Upkeep {
                 archiver.warmed(sealedCount);
             }
             step = step == TaskStep.IDLE ? cache.refill(history.roomForBlocks(budget.cachedBytes())) : step;
-            LockSupport.parkNanos(history.restAfter(counters.downloadedBytes.sum() - downloadedBefore)
+            Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
+            LockSupport.parkNanos(history.restAfter(counters.downloadedBytes.sum() - downloadedBefore, took)
                     .toNanos());
             return step;
         } catch (IOException e) {

@@ -1,12 +1,12 @@
 package tipfleet.storage.relay;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThrottleTest {
     private static final long SECOND = 1_000_000_000;
