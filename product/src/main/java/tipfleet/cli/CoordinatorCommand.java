@@ -47,7 +47,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             CoordinatorNode.format(
                     settings.data(), network.credentials().cluster(), fleet, settings.id(), settings.seats());
             System.out.println(
-                    "Created " + settings.data() + " for fleet " + fleet + ". Now start this node without --create.");
+                    "Created " + settings.data() + " for fleet " + fleet + ". The node runs without --create from now on.");
         } else {
             Lifecycle.run(() -> {
                 CoordinatorNode started = CoordinatorNode.start(settings, network, archive);

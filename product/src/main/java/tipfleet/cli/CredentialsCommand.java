@@ -1,9 +1,13 @@
 package tipfleet.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,7 +20,7 @@ import tipfleet.runtime.os.SetupException;
 
 @Command(
         name = "credentials",
-        description = "Add, revoke or rotate credentials. Running nodes take a changed folder within a second.")
+        description = "List, add, revoke or rotate credentials. Running nodes take a changed folder within a second.")
 final class CredentialsCommand {
     static final class Cluster {
         @Option(names = "--dir", required = true, description = "The folder that `tipfleet init` was given.")
@@ -24,6 +28,21 @@ final class CredentialsCommand {
 
         ClusterFolder open() throws IOException, GeneralSecurityException {
             return ClusterFolder.open(dir);
+        }
+    }
+
+    @Command(description = "Show who has credentials, and whether a rotation is unfinished.")
+    void list(@Mixin Cluster options) throws IOException, GeneralSecurityException {
+        ClusterFolder cluster = options.open();
+        String row = "%-24s  %-12s  %-10s  %s%n";
+        System.out.printf(row, "NAME", "ROLE", "EXPIRES", "HOST");
+        for (Holder holder : cluster.holders()) {
+            LocalDate expiry = LocalDate.ofInstant(cluster.expiry(holder), ZoneOffset.UTC);
+            System.out.printf(row, holder.name(), holder.role(), expiry, requireNonNullElse(holder.host(), "any"));
+        }
+        if (cluster.rotationStep() > 0) {
+            System.out.printf(
+                    "%nA rotation stands at step %d of %d.%n", cluster.rotationStep(), ClusterFolder.ROTATION_STEPS);
         }
     }
 

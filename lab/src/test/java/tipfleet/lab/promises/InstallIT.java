@@ -39,6 +39,9 @@ class InstallIT {
                 .content()
                 .contains("ReadWritePaths=\"-" + folder.resolve("archive") + "\"");
 
+        assertThat(Files.readSymbolicLink(folder.resolve("root/usr/local/bin/tipfleet")))
+                .hasToString("/opt/tipfleet/tipfleet");
+
         Launcher.run("credentials", "rotate", "--dir", folder.resolve("cluster"));
         assertThat(install()).contains("systemctl start tipfleet@coordinator");
         assertThat(Files.readAllLines(installed.resolve("secret"))).hasSize(2);
@@ -50,6 +53,36 @@ class InstallIT {
         assertThat(installed.resolve("revoked"))
                 .as("the first feed's certificate")
                 .isNotEmptyFile();
+    }
+
+    @Test
+    void addedFolderHasItsGroupsSettingsAndOutlivesTheGroupsRevocation() throws Exception {
+        Path hosts = folder.resolve("cluster/hosts");
+        init("feed.example");
+        Files.writeString(hosts.resolve("replica/replica.conf"), "disk-budget=6GB\n", APPEND);
+
+        credentials("add", "replica", "replica-2");
+        credentials("revoke", "replica");
+        credentials("rotate");
+        init("feed.example");
+
+        assertThat(hosts.resolve("replica")).doesNotExist();
+        assertThat(hosts.resolve("replica-2/replica.conf")).content().contains("disk-budget=6GB");
+        assertThat(hosts.resolve("replica-2/revoked")).isNotEmptyFile();
+        assertThat(credentials("list"))
+                .containsPattern("(?m)^replica-2 +replica +\\d{4}-\\d\\d-\\d\\d +any$")
+                .containsPattern("(?m)^feed-0 +feed .* feed.example$")
+                .doesNotContainPattern("(?m)^replica ")
+                .contains("A rotation stands at step 1 of 3");
+    }
+
+    private String credentials(String... words) throws Exception {
+        List<Object> arguments = new ArrayList<>(List.of("credentials"));
+        arguments.addAll(List.of(words));
+        arguments.addAll(List.of("--dir", folder.resolve("cluster")));
+        Launcher.Result result = Launcher.run(arguments.toArray());
+        assertThat(result.status()).as(result.err()).isZero();
+        return result.out();
     }
 
     private void init(String feed) throws Exception {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.runtime.authority.Registry.Issued;
@@ -72,6 +73,16 @@ public final class ClusterFolder {
         return registry.holders().values().stream().map(Issued::holder).toList();
     }
 
+    /** When the certificate in the holder's folder expires. */
+    public Instant expiry(Holder holder) throws IOException, GeneralSecurityException {
+        return Registry.certificateIn(folder(holder)).getNotAfter().toInstant();
+    }
+
+    /** The last step taken of an unfinished rotation, or 0. */
+    public int rotationStep() {
+        return registry.rotationSteps() % ROTATION_STEPS;
+    }
+
     /** Adds the holder, unless it exists. If its name had another host or role, those credentials are revoked. */
     public void issue(Holder holder) {
         Issued before = registry.holders().get(holder.name());
@@ -99,14 +110,14 @@ public final class ClusterFolder {
 
     /** Takes the next step of a rotation, and returns its number, from 1 to 3. */
     public int rotate() {
-        int step = registry.rotationSteps() % ROTATION_STEPS + 1;
+        int step = rotationStep() + 1;
         registry = registry.afterRotationStep();
         return step;
     }
 
     public void save() throws IOException, GeneralSecurityException {
         int oldest = registry.rotationSteps() / ROTATION_STEPS;
-        List<Edition> editions = switch (registry.rotationSteps() % ROTATION_STEPS) {
+        List<Edition> editions = switch (rotationStep()) {
             case 0 -> List.of(edition(oldest));
             case 1 -> List.of(edition(oldest), edition(oldest + 1));
             default -> List.of(edition(oldest + 1), edition(oldest));

@@ -182,7 +182,7 @@ public final class Credentials {
         }
         if (steady) {
             content = fresh;
-            LOG.info("took the new credentials in {}", folder);
+            LOG.info("took the new credentials in {}", folder.toAbsolutePath().normalize());
             channels.closeDistrusted(after);
         }
     }
