@@ -46,8 +46,8 @@ final class CoordinatorCommand implements Callable<Integer> {
             FleetId fleet = FleetFounding.create(archive);
             CoordinatorNode.format(
                     settings.data(), network.credentials().cluster(), fleet, settings.id(), settings.seats());
-            System.out.println(
-                    "Created " + settings.data() + " for fleet " + fleet + ". The node runs without --create from now on.");
+            System.out.println("Created " + settings.data() + " for fleet " + fleet
+                    + ". The node runs without --create from now on.");
         } else {
             Lifecycle.run(() -> {
                 CoordinatorNode started = CoordinatorNode.start(settings, network, archive);
