@@ -21,8 +21,8 @@
     <!-- Tests tagged "tools" need programs other than the JDK. The profile of that name adds them. -->
     <excludedGroups>tools</excludedGroups>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
-    <!-- How many *IT classes run at once: one for every eight cores, and at least one. -->
-    <it.forks>0.125C</it.forks>
+    <!-- How many test classes run at once: one for every two cores. -->
+    <test.forks>0.5C</test.forks>
   </properties>
 
   <dependencyManagement>
@@ -68,6 +68,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <forkCount>${test.forks}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <workingDirectory>${tipfleet.home}</workingDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
@@ -111,10 +112,12 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.jvm.options}</argLine>
+          <argLine>${test.jvm.options} -XX:TieredStopAtLevel=1</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <workingDirectory>${tipfleet.home}</workingDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- For JVMs that live for seconds, the optimising compiler only takes cores. -->
+          <environmentVariables><JAVA_OPTS>-XX:TieredStopAtLevel=1</JAVA_OPTS></environmentVariables>
           <systemPropertyVariables>
             <tipfleet.home>${tipfleet.home}</tipfleet.home>
             <tipfleet.jar>${tipfleet.home}/target/tipfleet.jar</tipfleet.jar>
@@ -125,7 +128,7 @@
             <id>side-by-side</id>
             <goals><goal>integration-test</goal></goals>
             <configuration>
-              <forkCount>${it.forks}</forkCount>
+              <forkCount>${test.forks}</forkCount>
               <excludedGroups>${excludedGroups},alone</excludedGroups>
             </configuration>
           </execution>

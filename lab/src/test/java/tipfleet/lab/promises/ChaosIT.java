@@ -33,7 +33,7 @@ class ChaosIT {
         Path script = Files.writeString(directory.resolve("script.txt"), SCRIPT);
         Path run = directory.resolve("run");
 
-        Launcher.Result chaos = Launcher.run(
+        ProcessBuilder command = Launcher.command(
                 "chaos",
                 "--dir",
                 run,
@@ -46,6 +46,9 @@ class ChaosIT {
                 "--exports",
                 2,
                 "--power-loss=" + Sandbox.isRoot());
+        // These nodes run as they would outside the suite.
+        command.environment().remove("JAVA_OPTS");
+        Launcher.Result chaos = Launcher.run(command);
 
         assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
         assertThat(chaos.out()).doesNotContain("UNTESTED").contains("by the logs of 3 replicas");

@@ -270,8 +270,8 @@ class DeploymentIT {
     }
 
     private static Child run(Path directory, Object... arguments) throws IOException {
-        ProcessBuilder command = Launcher.startingQuickly(Launcher.command(arguments));
-        command.environment().put("JAVA_OPTS", "-Djdk.net.hosts.file=" + folder.resolve("names"));
+        ProcessBuilder command = Launcher.command(arguments);
+        Launcher.addJvmOptions(command, "-Djdk.net.hosts.file=" + folder.resolve("names"));
         return Child.start(folder, command.directory(directory.toFile()));
     }
 }

@@ -23,10 +23,8 @@ final class Launcher {
                 .toList());
     }
 
-    /** For JVMs that live for seconds, and those that they start: the optimising compiler would only take cores. */
-    static ProcessBuilder startingQuickly(ProcessBuilder builder) {
-        builder.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
-        return builder;
+    static void addJvmOptions(ProcessBuilder command, String options) {
+        command.environment().merge("JAVA_OPTS", options, (first, more) -> first + " " + more);
     }
 
     static Result run(Object... arguments) throws IOException, InterruptedException {

@@ -20,12 +20,12 @@ class LoadIT {
 
     @Test
     void theBenchmarkChecksEveryAnswerPrintsItsNumbersAndLeavesNothingBehind() throws Exception {
-        var bench = Launcher.run(Launcher.startingQuickly(Launcher.command(arguments(
+        var bench = Launcher.run(arguments(
                 "bench --replicas 3 --rate 200 --duration 4s --warm-up 1s --search-steps 1 --search-step-time 1s",
                 "--workload",
                 FORKING,
                 "--dir",
-                folder))));
+                folder));
 
         assertThat(bench.status()).as(bench.out() + bench.err()).isZero();
         assertThat(bench.out()).containsPattern("""
@@ -81,7 +81,7 @@ class LoadIT {
     }
 
     private static Process start(Object... arguments) throws Exception {
-        return Launcher.startingQuickly(Launcher.command(arguments))
+        return Launcher.command(arguments)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();

@@ -131,8 +131,8 @@ class OrdinaryHostsIT {
             """.formatted(port, port + 3));
         List<Object> arguments = new ArrayList<>(List.of(role, "--config", settings));
         arguments.addAll(List.of(options));
-        ProcessBuilder command = Launcher.startingQuickly(Launcher.command(arguments.toArray()));
-        command.environment().put("JAVA_OPTS", jvmOptions + " -Djdk.net.hosts.file=" + hosts);
+        ProcessBuilder command = Launcher.command(arguments.toArray());
+        Launcher.addJvmOptions(command, jvmOptions + " -Djdk.net.hosts.file=" + hosts);
         return Child.start(folder, command.directory(folder.toFile()));
     }
 }

@@ -39,7 +39,7 @@ final class UpFleet implements AutoCloseable {
 
     UpFleet(Path directory, Object... options) throws IOException {
         this.directory = directory;
-        command.addAll(List.of("up", "--dir", directory, "--base-port", FreePorts.findRange(PORTS)));
+        command.addAll(List.of("up", "--dir", directory, "--base-port", FreePorts.findRange(PORTS), "--warm-up", "0s"));
         command.addAll(List.of(options));
         up();
     }
@@ -49,7 +49,7 @@ final class UpFleet implements AutoCloseable {
         Path fleetFile = directory.resolve("fleet.json");
         Path output = directory.resolveSibling(directory.getFileName() + ".out");
         Files.deleteIfExists(fleetFile);
-        up = Launcher.startingQuickly(Launcher.command(command.toArray()))
+        up = Launcher.command(command.toArray())
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
@@ -245,7 +245,7 @@ final class UpFleet implements AutoCloseable {
     void restart(String id, Consumer<ProcessBuilder> adjust) throws IOException {
         List<String> command =
                 node(id).path("command").valueStream().map(JsonNode::asString).toList();
-        ProcessBuilder builder = Launcher.startingQuickly(new ProcessBuilder(new ArrayList<>(command)))
+        ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(command))
                 .directory(new File("/"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(

@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
-import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.lab.fleet.TestFleets;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
@@ -36,7 +36,7 @@ class JoiningIT {
 
     @Test
     void replicaStaysOutWhileItWarmsUpAndJoinsWhenTheWarmUpFails(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 2, 1));
+        try (LocalFleet fleet = LocalFleet.start(TestFleets.cold(folder, 2, 1));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedDestination feed = new FeedDestination(api, fleet.feed().url());
             try (Publisher publisher = Publisher.start(LEDGER, feed, 3, new Publisher.Listener() {})) {
