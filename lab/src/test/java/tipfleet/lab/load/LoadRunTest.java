@@ -92,11 +92,13 @@ class LoadRunTest {
 
     @Test
     void refusalsOfOldHistoryTakeNoReplicaOutOfTheRotation() throws Exception {
-        LoadReport report = runUntilDone(settings(600, PATIENT, null), () -> {
-            awaitAnswers(second, 20);
+        // Slowness takes a replica out too, and the rotation starts empty. Neither is what this measures.
+        var neverHedging = new ClientDeadlines(Duration.ofSeconds(3), Duration.ofSeconds(3), Duration.ofSeconds(3));
+        var workload = Workload.standard(RATE, Duration.ofSeconds(2), Duration.ofSeconds(1));
+
+        LoadReport report = run(new LoadSettings(urls, workload, 1, 2, neverHedging, null, null), () -> {
             first.mood = Mood.LACKING_HISTORY;
             second.mood = Mood.LACKING_HISTORY;
-            awaitAnswers(first, 200);
         });
 
         assertThat(report.whole().count(Count.REFUSED)).isPositive();
