@@ -9,9 +9,11 @@ source scripts/find-jdk.sh
 ./mvnw -q -B -Dquick -Dmaven.test.skip clean package >&2
 name=tipfleet-$(sed -n 's/^version=//p' product/target/maven-archiver/pom.properties)
 
-mkdir -p "target/$name/scripts"
-cp -R tipfleet target/tipfleet{,-lab}.jar target/lib etc docs ./*.md "target/$name"
-cp scripts/{find-jdk.sh,install} "target/$name/scripts"
+mkdir -p "target/$name"
+cp -R tipfleet target/tipfleet{,-lab}.jar target/lib etc docs journal ./*.md "target/$name"
+# The last two are examples that the docs link to.
+cp --parents scripts/{find-jdk.sh,install} lab/src/main/resources/tipfleet/lab/chaos/episodes.txt \
+  lab/src/test/wallets/src/deposits.ts "target/$name"
 tar -C target --owner=0 --group=0 --mode=u+rw,go=u,go-w -czf "target/$name.tar.gz" "$name"
 rm -r "target/$name"
 echo "$PWD/target/$name.tar.gz"

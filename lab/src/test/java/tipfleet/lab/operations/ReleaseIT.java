@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Tag("tools")
 class ReleaseIT {
     private static final Duration BUILD_PATIENCE = Duration.ofMinutes(10);
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!https?:)([^)#\\s]+)[^)]*\\)");
 
     @TempDir
     private static Path installation;
@@ -65,6 +67,22 @@ class ReleaseIT {
         for (FleetFile.Node replica : FleetFile.read(folder.resolve("fleet")).nodes(Role.REPLICA)) {
             assertServesPayments(replica.url());
         }
+    }
+
+    @Test
+    void everyLinkInItsDocumentsLeadsToAFileInIt() throws IOException {
+        List<Path> targets = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(installation)) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                RELATIVE_LINK
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+            }
+        }
+
+        assertThat(targets).isNotEmpty().filteredOn(Files::notExists).isEmpty();
     }
 
     /** The steps of docs/operations.md, with a loopback address for each host. */
