@@ -23,7 +23,6 @@ final class AdminOptions {
     @Option(
             names = "--coordinators",
             paramLabel = "ID=HOST:PORT,...",
-            converter = CoordinatorsOption.Converter.class,
             description = "For a fleet on several hosts, in place of --dir. " + CoordinatorsOption.DESCRIPTION)
     private @Nullable Seats seats;
 

@@ -1,6 +1,5 @@
 package tipfleet.cli;
 
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import tipfleet.runtime.control.Seats;
 
@@ -8,22 +7,10 @@ import tipfleet.runtime.control.Seats;
 final class CoordinatorsOption {
     static final String DESCRIPTION = "Every coordinator node, with its --port: 1, 3 or 5 of them.";
 
-    @Option(
-            names = "--coordinators",
-            required = true,
-            paramLabel = "ID=HOST:PORT,...",
-            converter = Converter.class,
-            description = DESCRIPTION)
+    @Option(names = "--coordinators", required = true, paramLabel = "ID=HOST:PORT,...", description = DESCRIPTION)
     private Seats seats;
 
     Seats seats() {
         return seats;
-    }
-
-    static final class Converter implements ITypeConverter<Seats> {
-        @Override
-        public Seats convert(String text) throws Exception {
-            return Main.explained(Seats::parse).convert(text);
-        }
     }
 }

@@ -2,6 +2,7 @@ package tipfleet.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -21,6 +22,9 @@ final class DefaultSettings implements IDefaultValueProvider {
     private static final Pattern SERVICE_LINK = Pattern.compile("(tcp|udp|sctp)://.*");
 
     private final Map<String, String> environment;
+
+    /** Each file is read once, since it may be a pipe. */
+    private final Map<String, Map<String, String>> files = new HashMap<>();
 
     DefaultSettings(Map<String, String> environment) {
         this.environment = environment;
@@ -50,14 +54,7 @@ final class DefaultSettings implements IDefaultValueProvider {
         if (name == null) {
             return Map.of();
         }
-        Map<String, String> settings;
-        try {
-            settings = SettingsFile.parse(TextFiles.lines(Path.of(name)));
-        } catch (IOException e) {
-            throw new ParameterException(command.commandLine(), "cannot read the settings file " + name + ": " + e);
-        } catch (IllegalArgumentException e) {
-            throw new ParameterException(command.commandLine(), "in the settings file " + name + ", " + e.getMessage());
-        }
+        Map<String, String> settings = files.computeIfAbsent(name, _ -> read(name, command));
         for (String key : settings.keySet()) {
             if (command.findOption("--" + key) == null) {
                 throw new ParameterException(
@@ -66,5 +63,15 @@ final class DefaultSettings implements IDefaultValueProvider {
             }
         }
         return settings;
+    }
+
+    private static Map<String, String> read(String name, CommandSpec command) {
+        try {
+            return SettingsFile.parse(TextFiles.lines(Path.of(name)));
+        } catch (IOException e) {
+            throw new ParameterException(command.commandLine(), "cannot read the settings file " + name + ": " + e);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), "in the settings file " + name + ", " + e.getMessage());
+        }
     }
 }

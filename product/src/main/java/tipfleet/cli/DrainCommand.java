@@ -8,13 +8,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tipfleet.protocol.ReplicaState;
+import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.FleetView;
 import tipfleet.runtime.os.SetupException;
 
 @Command(
         name = "drain",
         description = "Take a replica out of service. It keeps importing, refuses queries and holds nothing back, also"
-                + " after a restart, until --undo. ")
+                + " after a restart, until --undo.")
 final class DrainCommand implements Callable<Integer> {
     @Mixin
     private AdminOptions fleet;
@@ -30,19 +31,19 @@ final class DrainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        for (String replica : replicas) {
-            change(replica);
-        }
+        fleet.run(admin -> {
+            for (String replica : replicas) {
+                change(admin, replica);
+            }
+        });
         return 0;
     }
 
-    private void change(String replica) throws IOException, InterruptedException {
-        fleet.run(admin -> {
-            if (!undo && !force && isLastServing(replica, admin.fleet())) {
-                throw new SetupException(replica + " is the last replica that serves; --force drains it all the same");
-            }
-            admin.setDrained(replica, !undo);
-        });
+    private void change(AdminClient admin, String replica) throws IOException, InterruptedException {
+        if (!undo && !force && isLastServing(replica, admin.fleet())) {
+            throw new SetupException(replica + " is the last replica that serves; --force drains it all the same");
+        }
+        admin.setDrained(replica, !undo);
         System.out.println(replica + (undo ? " may serve again." : " is drained."));
     }
 

@@ -15,6 +15,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.SetupException;
@@ -72,6 +73,7 @@ public final class Main {
         root.addSubcommand(CommandLine.HelpCommand.class);
         return root.registerConverter(Duration.class, explained(Units::duration))
                 .registerConverter(Endpoint.class, explained(Endpoint::parse))
+                .registerConverter(Seats.class, explained(Seats::parse))
                 .registerConverter(Hash.class, explained(Hash::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -2,6 +2,7 @@ package tipfleet.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -47,6 +49,19 @@ class SettingsTest {
                         .findOption("--port")
                         .<Integer>getValue())
                 .isEqualTo(7100);
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = SEPARATE_THREAD)
+    void theFileMayBeAPipe() throws Exception {
+        String pipe = folder.resolve("pipe").toString();
+        assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+        new ProcessBuilder("sh", "-c", "printf 'replicas=2\\nseed=3\\n' >\"$0\"", pipe).start();
+
+        CommandSpec up = parse(Map.of(), "up", "--config", pipe);
+
+        assertThat(up.findOption("--replicas").<Integer>getValue()).isEqualTo(2);
+        assertThat(up.findOption("--seed").<Long>getValue()).isEqualTo(3);
     }
 
     @Test
