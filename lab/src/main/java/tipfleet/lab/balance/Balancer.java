@@ -1,15 +1,10 @@
 package tipfleet.lab.balance;
 
-import static java.util.function.Function.identity;
-import static java.util.stream.Collectors.toMap;
-
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,41 +23,34 @@ public final class Balancer {
     private static final long DESCRIPTORS =
             ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
 
-    private final Owner owner;
-    private final int balancers;
     private final Exchanges exchanges;
     private final Exchanges probes;
     private final RandomGenerator random;
     private final List<Target> rotation = new ArrayList<>();
-    private List<Target> targets = List.of();
-    private int maxOutstanding;
+    private final List<Target> targets;
+    private final int maxOutstanding;
 
     /**
      * @param balancers how many share three quarters of the process's descriptors
      * @param slowAfter when an exchange is told that it is slow, and a health check fails
      * @param timeout when an exchange is given up
      */
-    public Balancer(Owner owner, int balancers, Duration slowAfter, Duration timeout, RandomGenerator random) {
-        this.owner = owner;
-        this.balancers = balancers;
+    public Balancer(
+            Owner owner,
+            List<ReplicaAddress> replicas,
+            int balancers,
+            Duration slowAfter,
+            Duration timeout,
+            RandomGenerator random) {
+        targets = replicas.stream()
+                .distinct()
+                .map(address -> new Target(address, owner))
+                .toList();
+        // One more connection may be carrying a health check.
+        maxOutstanding = Math.clamp(DESCRIPTORS / 4 * 3 / balancers / targets.size() - 1, 1, MAX_CONNECTIONS);
         this.random = random;
         exchanges = new Exchanges(slowAfter, timeout);
         probes = new Exchanges(slowAfter, PROBE_TIMEOUT);
-    }
-
-    /** New replicas join once they pass a health check. Those that are left out finish what they have begun. */
-    public void setReplicas(List<ReplicaAddress> replicas) {
-        Map<ReplicaAddress, Target> old = targets.stream().collect(toMap(Target::address, identity()));
-        targets = replicas.stream()
-                .distinct()
-                .map(address -> old.containsKey(address) ? old.remove(address) : new Target(address, owner))
-                .toList();
-        for (Target removed : old.values()) {
-            eject(removed);
-            removed.retire();
-        }
-        // One more connection may be carrying a health check.
-        maxOutstanding = Math.clamp(DESCRIPTORS / 4 * 3 / balancers / targets.size() - 1, 1, MAX_CONNECTIONS);
     }
 
     public List<Target> targets() {
@@ -80,18 +68,13 @@ public final class Balancer {
 
     /** Null when no replica in the rotation has room. */
     public @Nullable Target choose() {
-        return choose(_ -> true);
-    }
-
-    /** Null when no suitable replica in the rotation has room. */
-    public @Nullable Target choose(Predicate<Target> suitable) {
         int size = rotation.size();
         if (size == 0) {
             return null;
         }
         int drawn = random.nextInt(size);
-        Target first = nextFrom(drawn, suitable);
-        Target second = first == null || size == 1 ? null : nextFrom(drawn + random.nextInt(1, size), suitable);
+        Target first = nextFrom(drawn);
+        Target second = first == null || size == 1 ? null : nextFrom(drawn + random.nextInt(1, size));
         return first != null && second != null && second.outstanding() < first.outstanding() ? second : first;
     }
 
@@ -107,17 +90,8 @@ public final class Balancer {
         }
     }
 
-    /** Marks the replica until it is {@link #trust}ed or passes a health check, which the next sweep begins. */
-    public void doubt(Target target) {
-        target.doubted = true;
-    }
-
-    public void trust(Target target) {
-        target.doubted = false;
-    }
-
     /**
-     * Times the exchanges, and checks the health of replicas that are doubted, are out of the rotation, or that traffic
+     * Times the exchanges, and checks the health of replicas that are out of the rotation, or that traffic
      * has told nothing about lately. Call it every few milliseconds.
      */
     public void sweep(long nowMicros) {
@@ -125,8 +99,7 @@ public final class Balancer {
         probes.sweep(nowMicros);
         for (Target target : targets) {
             boolean unknown = !target.inRotation || nowMicros - target.heardMicros > SILENCE_MICROS;
-            boolean due = unknown ? nowMicros - target.probedMicros >= PROBE_EVERY_MICROS : target.doubted;
-            if (due && !target.probing) {
+            if (unknown && nowMicros - target.probedMicros >= PROBE_EVERY_MICROS && !target.probing) {
                 target.probing = true;
                 target.probedMicros = nowMicros;
                 probes.send(new Probe(target, nowMicros));
@@ -134,10 +107,10 @@ public final class Balancer {
         }
     }
 
-    private @Nullable Target nextFrom(int position, Predicate<Target> suitable) {
+    private @Nullable Target nextFrom(int position) {
         for (int i = 0; i < rotation.size(); i++) {
             Target target = rotation.get((position + i) % rotation.size());
-            if (hasRoom(target) && suitable.test(target)) {
+            if (hasRoom(target)) {
                 return target;
             }
         }
@@ -151,11 +124,10 @@ public final class Balancer {
 
         @Override
         protected void responded(Response response, long nowMicros) {
-            target.probeEnded(nowMicros);
-            trust(target);
+            target.probing = false;
             if (response.status() != 200) {
                 eject(target);
-            } else if (!target.inRotation && !target.isRetired()) {
+            } else if (!target.inRotation) {
                 target.inRotation = true;
                 rotation.add(target);
             }
@@ -163,14 +135,13 @@ public final class Balancer {
 
         @Override
         protected void unanswered(Failure reason, long nowMicros) {
-            target.probeEnded(nowMicros);
+            target.probing = false;
             eject(target);
         }
 
         /** A replica that has sent anything meanwhile is busy, and taking it out would only overload the others. */
         @Override
         protected void slow(long nowMicros) {
-            target.probeOverdue = true;
             if (target.heardMicros < sentMicros) {
                 eject(target);
             }

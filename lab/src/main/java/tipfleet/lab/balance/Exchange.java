@@ -16,7 +16,6 @@ public abstract class Exchange {
     public final String path;
     public final long sentMicros;
     private boolean ended;
-    boolean begun;
 
     protected Exchange(Target target, String path, long sentMicros) {
         this.target = target;
@@ -26,11 +25,6 @@ public abstract class Exchange {
 
     public final boolean hasEnded() {
         return ended;
-    }
-
-    /** Whether any of the response has arrived. */
-    public final boolean hasBegun() {
-        return begun;
     }
 
     final void end(Response response, long nowMicros) {
@@ -47,11 +41,6 @@ public abstract class Exchange {
     protected void writeRequest(ByteBuf out) {
         target.writeRequestStart(out, "GET", path);
         out.writeCharSequence("\r\n", ISO_8859_1);
-    }
-
-    /** Whether the response ends with its head, whatever length that states. */
-    protected boolean isHead() {
-        return false;
     }
 
     /** The response is valid only during the call. */

@@ -65,10 +65,7 @@ final class PooledConnection extends ByteToMessageDecoder {
         long nowMicros = owner.nowMicros();
         target.heardMicros = nowMicros;
         Exchange exchange = current;
-        if (exchange != null) {
-            exchange.begun = true;
-        }
-        Response response = Response.read(in, exchange != null && exchange.isHead());
+        Response response = Response.read(in);
         if (response == null) {
             return;
         }
@@ -76,7 +73,7 @@ final class PooledConnection extends ByteToMessageDecoder {
             throw new ProtocolException("a response that was not asked for");
         }
         current = null;
-        if (response.keepsAlive() && !target.isRetired()) {
+        if (response.keepsAlive()) {
             target.release(this);
         } else {
             close();

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,6 @@ public final class Response {
     private static final String VERSION = "HTTP/1.1 ";
     private static final String END_OF_HEAD = "\r\n\r\n";
     private static final String CONNECTION = "Connection";
-    private static final Pattern CONNECTION_LINE = Pattern.compile("(?im)^" + CONNECTION + ":.*\r\n");
 
     private final String head;
     private final int status;
@@ -33,10 +31,10 @@ public final class Response {
     }
 
     /** Takes a whole response from the buffer, which then backs its body, or takes nothing and returns null. */
-    static @Nullable Response read(ByteBuf in, boolean headOnly) throws ProtocolException {
+    static @Nullable Response read(ByteBuf in) throws ProtocolException {
         int start = in.readerIndex();
         Response response = readHead(in);
-        if (response == null || headOnly || response.status == 204 || response.status == 304) {
+        if (response == null || response.status == 204 || response.status == 304) {
             return response;
         }
         int length = number(response.header("Content-Length"));
@@ -49,7 +47,7 @@ public final class Response {
     }
 
     /** Takes a whole head from the buffer, or takes nothing and returns null. */
-    public static @Nullable Response readHead(ByteBuf in) throws ProtocolException {
+    private static @Nullable Response readHead(ByteBuf in) throws ProtocolException {
         int seen = Math.min(in.readableBytes(), MAX_HEAD_BYTES);
         String text = in.toString(in.readerIndex(), seen, ISO_8859_1);
         int end = text.indexOf(END_OF_HEAD);
@@ -69,14 +67,6 @@ public final class Response {
 
     public ByteBuf body() {
         return body;
-    }
-
-    /** The header lines, each with its CRLF, less the one that concerns only this connection. */
-    public String endToEndHeaders() {
-        String lines = head.substring(head.indexOf('\n') + 1);
-        return header(CONNECTION) == null
-                ? lines
-                : CONNECTION_LINE.matcher(lines).replaceAll("");
     }
 
     public @Nullable String header(String name) {

@@ -17,13 +17,9 @@ public final class Target {
     private final Owner owner;
     private final Set<PooledConnection> open = new LinkedHashSet<>();
     private final Deque<PooledConnection> idle = new ArrayDeque<>();
-    private boolean retired;
-    private long pastOverdueMicros;
 
     boolean inRotation;
-    boolean doubted;
     boolean probing;
-    boolean probeOverdue;
     long heardMicros = Long.MIN_VALUE / 2;
     long probedMicros = Long.MIN_VALUE / 2;
 
@@ -42,31 +38,10 @@ public final class Target {
         return address;
     }
 
-    /** When the last bytes came from it, on any connection. */
-    public long heardMicros() {
-        return heardMicros;
-    }
-
-    /** The time that its slow health checks have taken, in all, with the one that is out. */
-    public long overdueMicros(long nowMicros) {
-        return pastOverdueMicros + (probeOverdue ? nowMicros - probedMicros : 0);
-    }
-
-    /** See {@link Balancer#doubt}. */
-    public boolean isDoubted() {
-        return doubted;
-    }
-
     /** Writes the request line and the Host header. */
     public void writeRequestStart(ByteBuf out, String method, String path) {
         out.writeCharSequence(method, ISO_8859_1);
         out.writeByte(' ').writeBytes(path.getBytes(ISO_8859_1)).writeBytes(versionAndHost);
-    }
-
-    void probeEnded(long nowMicros) {
-        pastOverdueMicros = overdueMicros(nowMicros);
-        probing = false;
-        probeOverdue = false;
     }
 
     int outstanding() {
@@ -86,22 +61,12 @@ public final class Target {
         List.copyOf(open).forEach(connection -> connection.abandon(exchange, nowMicros));
     }
 
-    /** Closes each connection as soon as it is idle. */
-    void retire() {
-        retired = true;
-        closeIdle();
-    }
-
     /** A machine that has lost power closes nothing, and each dead connection would fail one more exchange. */
     void closeIdle() {
         for (PooledConnection connection = idle.poll(); connection != null; connection = idle.poll()) {
             open.remove(connection);
             connection.close();
         }
-    }
-
-    boolean isRetired() {
-        return retired;
     }
 
     void release(PooledConnection connection) {

@@ -55,9 +55,9 @@ final class ClientThread {
         tallies = new Tallies(times.firstMicros() / IntervalStats.MICROS_PER_SECOND, seconds);
         var owner = new Owner(loop, RecordClock::nowMicros, finished::completeExceptionally);
         ClientDeadlines patience = settings.patience();
-        balancer = new Balancer(owner, settings.threads(), patience.hedge(), patience.attempt(), random.split());
-        balancer.setReplicas(
-                settings.replicas().stream().map(ReplicaAddress::resolve).toList());
+        var replicas = settings.replicas().stream().map(ReplicaAddress::resolve).toList();
+        balancer =
+                new Balancer(owner, replicas, settings.threads(), patience.hedge(), patience.attempt(), random.split());
         judge = new Judge(ledger, queries, tallies, record);
         requests = new Requests(balancer, judge, tallies, patience);
     }

@@ -22,11 +22,11 @@ class ResponseTest {
         ByteBuf in = Unpooled.buffer();
 
         for (byte next : text.getBytes(US_ASCII)) {
-            assertThat(Response.read(in, false)).isNull();
+            assertThat(Response.read(in)).isNull();
             in.writeByte(next);
         }
 
-        Response response = Response.read(in, false);
+        Response response = Response.read(in);
         assertThat(in.isReadable()).isFalse();
         assertThat(response.status()).isEqualTo(404);
         assertThat(response.header("Ledger-Epoch")).isEqualTo("7");
@@ -36,22 +36,19 @@ class ResponseTest {
     }
 
     @Test
-    void answerToHeadAndNotModifiedEndWithTheirHeads() throws ProtocolException {
-        ByteBuf in = Unpooled.copiedBuffer(
-                "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nHTTP/1.1 304 Not Modified\r\n\r\n", US_ASCII);
+    void notModifiedEndsWithItsHead() throws ProtocolException {
+        ByteBuf in = Unpooled.copiedBuffer("HTTP/1.1 304 Not Modified\r\n\r\n", US_ASCII);
 
-        assertThat(Response.read(in, true).header("Content-Length")).isEqualTo("9");
-        assertThat(Response.read(in, false).status()).isEqualTo(304);
+        assertThat(Response.read(in).status()).isEqualTo(304);
         assertThat(in.isReadable()).isFalse();
     }
 
     @Test
-    void connectionHeaderIsNotPassedOn() throws ProtocolException {
+    void connectionHeaderIsFoundInAnyCase() throws ProtocolException {
         String text = "HTTP/1.1 204 No Content\r\nA: Connection: b\r\nconnection: close\r\nC: d\r\n\r\n";
-        Response response = Response.read(Unpooled.copiedBuffer(text, US_ASCII), false);
+        Response response = Response.read(Unpooled.copiedBuffer(text, US_ASCII));
 
         assertThat(response.keepsAlive()).isFalse();
-        assertThat(response.endToEndHeaders()).isEqualTo("A: Connection: b\r\nC: d\r\n");
     }
 
     @Test
@@ -67,13 +64,12 @@ class ResponseTest {
                 in.setByte(random.nextInt(whole.length), noise[random.nextInt(noise.length)]);
             }
             try {
-                Response response = Response.read(in, false);
+                Response response = Response.read(in);
                 if (response == null) {
                     assertThat(in.readerIndex()).isZero();
                 } else {
                     int head = in.toString(0, whole.length, US_ASCII).indexOf("\r\n\r\n") + 4;
                     assertThat(in.readerIndex()).isEqualTo(head + Integer.parseInt(response.header("Content-Length")));
-                    assertThat(response.endToEndHeaders()).endsWith("\r\n").doesNotContain("\r\n\r\n");
                 }
                 outcomes.add(response == null ? "incomplete" : "whole");
             } catch (ProtocolException e) {
@@ -95,6 +91,6 @@ class ResponseTest {
     void responseOfUnknownOrExcessiveLengthIsAnError(String head) {
         ByteBuf in = Unpooled.copiedBuffer(head + "\r\n\r\n", US_ASCII);
 
-        assertThatThrownBy(() -> Response.read(in, false)).isInstanceOf(ProtocolException.class);
+        assertThatThrownBy(() -> Response.read(in)).isInstanceOf(ProtocolException.class);
     }
 }

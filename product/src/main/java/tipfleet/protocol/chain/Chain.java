@@ -183,14 +183,6 @@ public record Chain(
                 .toList();
     }
 
-    /** The blocks that have been the head since the tip was, on any branch, oldest first. */
-    public List<Registered> newerThanTip() {
-        long tipOrder = tipOrder();
-        return blocks.stream()
-                .filter(entry -> entry.order() > tipOrder && !entry.skipped())
-                .toList();
-    }
-
     /** The blocks that must be kept for ever, as far as this chain remembers them. */
     public Set<BlockInfo> served() {
         Set<BlockInfo> served = new LinkedHashSet<>();
