@@ -12,15 +12,11 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.runtime.os.Lifecycle;
 
 /** A link after its handshake: frames of a 4-byte length and CBOR. An empty frame says only "still here". */
 final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implements Link<O> {
-    private static final Logger LOG = LoggerFactory.getLogger(FramedLink.class);
 
     // TCP backs off for minutes during a partition. Dialling afresh makes the link work as soon as it heals.
     private static final double SILENT_PINGS = 3.5;
@@ -99,10 +95,7 @@ final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implem
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
-            LOG.warn("closing the link to {}: {}", this, cause.toString());
-        }
-        context.close();
+        ChannelFailures.logAndClose(context, cause);
     }
 
     @Override

@@ -81,7 +81,7 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        context.close();
+        ChannelFailures.logAndClose(context, cause);
     }
 
     /** Throws once the client has left or has been idle for too long. */

@@ -6,12 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.timeout.ReadTimeoutException;
-import java.io.IOException;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.ChannelFailures;
 
 /**
  * The link's format. A gateway upgrades a connection to the replica's query port, and both ends prove that they are in
@@ -81,7 +78,6 @@ final class LinkFrames {
 
     /** One end of a link. A failure closes the link, and is logged unless it is the network's. */
     abstract static class Reader extends ByteToMessageDecoder {
-        private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
 
         /** The fields are valid only during the call. */
         abstract void received(byte type, ByteBuf fields);
@@ -103,10 +99,7 @@ final class LinkFrames {
 
         @Override
         public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {
-                LOG.error("closing the link with {}", context.channel().remoteAddress(), cause);
-            }
-            context.close();
+            ChannelFailures.logAndClose(context, cause);
         }
     }
 }

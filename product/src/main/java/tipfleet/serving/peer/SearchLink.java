@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.link.ProtocolSwitch;
@@ -107,7 +108,7 @@ final class SearchLink implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
+            ChannelFailures.logAndClose(context, cause);
         }
     }
 }

@@ -6,10 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpRequest;
-import java.io.IOException;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.http.Upgrade;
@@ -22,7 +20,6 @@ import tipfleet.storage.run.Search;
  * and waits for nobody, so it is answered on the event loop, even while this replica refuses queries.
  */
 public final class SearchUpgrade implements Upgrade {
-    private static final Logger LOG = LoggerFactory.getLogger(SearchUpgrade.class);
 
     private final Network network;
     private final Function<Search, Findings> history;
@@ -67,10 +64,7 @@ public final class SearchUpgrade implements Upgrade {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException)) {
-                LOG.warn("closing the search link of {}: {}", context.channel().remoteAddress(), cause.toString());
-            }
-            context.close();
+            ChannelFailures.logAndClose(context, cause);
         }
     }
 }

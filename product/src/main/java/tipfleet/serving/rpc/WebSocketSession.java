@@ -29,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.runtime.net.ChannelFailures;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
@@ -117,6 +118,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        ChannelFailures.log(context, cause);
         close(
                 cause instanceof TooLongFrameException
                         ? WebSocketCloseStatus.MESSAGE_TOO_BIG
