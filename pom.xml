@@ -18,8 +18,8 @@
     <tipfleet.home>${maven.multiModuleProjectDirectory}</tipfleet.home>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Tests tagged "tools" need programs other than the JDK. The profile of that name adds them. -->
-    <excludedGroups>tools</excludedGroups>
+    <!-- Tests tagged "tools" need programs other than the JDK, and "long" ones are long fault runs. -Ptools adds both. -->
+    <excludedGroups>tools,long</excludedGroups>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
     <!-- How many test classes run at once: one for every two cores. -->
     <test.forks>0.5C</test.forks>

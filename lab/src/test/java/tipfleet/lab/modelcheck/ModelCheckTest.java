@@ -14,7 +14,7 @@ import tipfleet.lab.modelcheck.FoundingModel.Faults;
 import tipfleet.lab.modelcheck.PolledRecoveryModel.Order;
 
 /** Each rule holds in every state within its bounds, and fails without any one of its parts. It prints how it fails. */
-@Tag("tools")
+@Tag("long")
 class ModelCheckTest {
     private static final boolean FULL = Boolean.getBoolean("models.full");
 

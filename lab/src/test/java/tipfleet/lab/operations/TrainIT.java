@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
@@ -18,6 +19,7 @@ import tipfleet.runtime.control.Role;
 import tools.jackson.databind.json.JsonMapper;
 
 /** It trains a copy of the installation, so that other tests' replicas start as they would without it. */
+@Tag("long")
 class TrainIT {
     private static final Duration TRAINING_PATIENCE = Duration.ofMinutes(10);
 

@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.promises.HandLedger.Block;
 
 /** The way on from a fork deeper than the window, as docs/operations.md gives it. */
+@Tag("long")
 class DeepForkIT {
     private final HandLedger ledger = new HandLedger();
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,6 +22,7 @@ class SimulationTest {
     }
 
     @Test
+    @Tag("long")
     void thousandReplicasKeepEveryPromiseThroughFaultsAndShortPauses() {
         World world = World.serving(Setup.of(1_000).withQueryGap(Timing.SECOND), 1);
 
@@ -62,11 +64,13 @@ class SimulationTest {
     }
 
     @Test
+    @Tag("long")
     void theRealLogKeepsEveryPromiseThroughRestartsOldDisksAndArchiveFaults() {
         RecoveryScenario.TRIALS.forEach(trial -> assertThat(trial.failures(150)).isEmpty());
     }
 
     @Test
+    @Tag("long")
     void theTipCrossesWholeBranchesInOneStepThroughEveryFault() {
         assertThat(LongStream.range(0, 500)
                         .mapToObj(new Scenario.WholeBranches())
@@ -81,6 +85,7 @@ class SimulationTest {
 
     @ParameterizedTest
     @EnumSource
+    @Tag("long")
     void plantedBugIsCaughtByThePromiseThatItBreaks(PlantedBug bug) {
         assertThat(bug.failures(2_000)
                         .filter(failure -> failure.startsWith(bug.promise()))

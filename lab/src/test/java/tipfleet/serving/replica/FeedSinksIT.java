@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.LocalFleet;
@@ -24,6 +25,7 @@ import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 
+@Tag("long")
 class FeedSinksIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -301,6 +302,7 @@ class SharedHistoryTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
+    @Tag("long")
     void noFaultGivesAWrongAnswer(long seed) {
         new Faults().accept(folder, seed);
     }
@@ -315,11 +317,13 @@ class SharedHistoryTest {
     }
 
     @Test
+    @Tag("long")
     void deletingBlocksBeforeTheArchiveHasThemIsCaught() {
         assertCaught(new Edit("storage.store.BlockUploader", "if (!archive.has(block, TIMEOUT))", "if (false)"));
     }
 
     @Test
+    @Tag("long")
     void sealingRunsThatTheArchiveLacksIsCaught() {
         assertCaught(new Edit("storage.history.SealingJob", "if (missing.isEmpty())", "if (true)"));
     }

@@ -20,6 +20,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Tag;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
@@ -43,6 +44,7 @@ class StoreModelTest {
     }
 
     @Example
+    @Tag("long")
     void readingRunsThatAreNewerThanTheSnapshotIsCaught() {
         assertCaught(new Edit(
                 "storage.store.ChainSnapshot",
@@ -51,6 +53,7 @@ class StoreModelTest {
     }
 
     @Example
+    @Tag("long")
     void aBalanceFromAboveTheHeightThatWasAskedIsCaught() {
         assertCaught(new Edit("storage.store.SealedHistory", "state.height() > height", "false"));
     }
