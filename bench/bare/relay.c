@@ -24,7 +24,7 @@ struct ack {
 
 static int host_count, self, acks, blocks, stripe_bytes;
 static char **hosts, *address, *file_name;
-static double start, spread_ms;
+static double start, spread_ms, *begins;
 
 /* Each tree is a heap over the hosts, turned by a quarter, so that its inner hosts are leaves in the others. */
 static int turn(int stripe) { return stripe * host_count / STRIPES; }
@@ -34,6 +34,12 @@ static int dial_place(int place, int stripe) {
 }
 
 static int chunk_at(int at, int bytes) { return bytes - at < CHUNK_BYTES ? bytes - at : CHUNK_BYTES; }
+
+/* Intervals vary by a quarter, as the ledger's do. Even ones would always meet, or always miss, a host's own timers. */
+static void draw_begins(double end) {
+  begins = calloc(2 * (end - start) / INTERVAL_MS + 1, sizeof *begins);
+  for (double time = start; time < end; time += INTERVAL_MS * (0.75 + drand48() / 2)) begins[blocks++] = time;
+}
 
 static void sleep_until(double ms) { usleep(fmax(0, ms - now_ms()) * 1e3); }
 
@@ -66,7 +72,7 @@ static void *send_stripe(void *number) {
   int root = dial_place(0, (long)number);
   char *chunk = calloc(1, CHUNK_BYTES);
   for (int block = 0; block < blocks; block++) {
-    double begun = start + block * INTERVAL_MS;
+    double begun = begins[block];
     sleep_until(begun);
     write_all(root, &(struct header){block, stripe_bytes}, sizeof(struct header));
     for (int at = 0; at < stripe_bytes; at += CHUNK_BYTES) {
@@ -82,11 +88,11 @@ static void time_blocks(void) {
   double *held = malloc(blocks * host_count * sizeof *held);
   for (int i = 0; i < blocks * host_count; i++) held[i] = INFINITY;
   setsockopt(acks, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){.tv_sec = 1}, sizeof(struct timeval));
-  for (struct ack ack; now_ms() < start + (blocks + 2) * INTERVAL_MS;)
+  for (struct ack ack; now_ms() < begins[blocks - 1] + 2 * INTERVAL_MS;)
     if (recv(acks, &ack, sizeof ack, 0) == sizeof ack && ++stripes_held[ack.block * host_count + ack.host] == STRIPES)
-      held[ack.block * host_count + ack.host] = now_ms() - start - ack.block * INTERVAL_MS;
+      held[ack.block * host_count + ack.host] = now_ms() - begins[ack.block];
   for (int block = 0; block < blocks; block++, held += host_count)
-    printf("%d %.0f %.0f\n", block * INTERVAL_MS / 1000, percentile(held, host_count, 0.5),
+    printf("%.0f %.0f %.0f\n", (begins[block] - start) / 1000, percentile(held, host_count, 0.5),
            percentile(held, host_count, 0.995));
 }
 
@@ -98,7 +104,7 @@ int main(int count, char **args) {
   int is_source = !strcmp(args[1], "source");
   if (is_source) {
     start = atof(args[2]) * 1e3;
-    blocks = atoi(args[3]) * 1000 / INTERVAL_MS;
+    draw_begins(start + atof(args[3]) * 1e3);
     stripe_bytes = atoi(args[4]) / STRIPES;
     spread_ms = atof(args[5]);
     acks = listen_on("0.0.0.0", PORT, SOCK_DGRAM);
