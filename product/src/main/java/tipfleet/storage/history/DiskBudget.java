@@ -116,6 +116,11 @@ public final class DiskBudget {
         return room;
     }
 
+    /** Whether some block's file is on its way to this disk. */
+    public boolean isBlockArriving() {
+        return reservedForBlocks.get() > 0;
+    }
+
     public Reservation reserveScratch() {
         return new Reservation(false);
     }

@@ -89,7 +89,7 @@ public final class Duties {
         return isShared() == other.isShared() && Arrays.equals(ranks, other.ranks);
     }
 
-    boolean isShared() {
+    public boolean isShared() {
         return owners.isShared();
     }
 

@@ -28,7 +28,9 @@ final class PartRebuilder {
     private final RunPolicy policy;
     private final SealedBlocks blocks;
     private final PartFiles files;
-    private final DutyCycle pace = new DutyCycle();
+
+    /** It cannot tell a new block from those that it downloads itself, so it waits for none. */
+    private final DutyCycle pace = new DutyCycle(() -> false);
 
     PartRebuilder(RunPolicy policy, SealedBlocks blocks, PartFiles files, HistoryTiming timing) {
         this.policy = policy;

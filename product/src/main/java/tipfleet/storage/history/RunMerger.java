@@ -21,13 +21,14 @@ final class RunMerger {
 
     private final RunPolicy policy;
     private final SealingJob.Tools tools;
-    private final DutyCycle pace = new DutyCycle();
+    private final DutyCycle pace;
     private final MergeSource source;
     private final Map<SizedRun, SealingJob> jobs = new LinkedHashMap<>();
     private Catalog planned = Catalog.EMPTY;
     private Duties plannedFor = Duties.UNKNOWN;
 
-    RunMerger(RunPolicy policy, SealingJob.Tools tools, Supplier<Catalog> catalog) {
+    RunMerger(RunPolicy policy, SealingJob.Tools tools, Supplier<Catalog> catalog, DiskBudget budget) {
+        pace = new DutyCycle(budget::isBlockArriving);
         this.policy = policy;
         this.tools = tools;
         source = new MergeSource(tools.local(), tools.archived(), tools.files(), catalog, policy, pace);

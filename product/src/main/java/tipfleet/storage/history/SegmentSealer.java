@@ -25,7 +25,7 @@ final class SegmentSealer {
     private final WindowBlocks blocks;
     private final SealingJob.Tools tools;
     private final DiskBudget budget;
-    private final DutyCycle pace = new DutyCycle();
+    private final DutyCycle pace;
     private @Nullable SealingJob job;
     private volatile @Nullable Shards shards;
 
@@ -35,6 +35,7 @@ final class SegmentSealer {
         this.blocks = blocks;
         this.tools = tools;
         this.budget = budget;
+        pace = new DutyCycle(budget::isBlockArriving);
     }
 
     /** The fleet's shards, if they are known yet. Any thread may ask. */

@@ -73,7 +73,7 @@ public final class SharedHistory implements AutoCloseable {
         SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, timing);
         remote = new RemoteSearch(local, archived, peers);
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
-        merger = new RunMerger(policy, tools, catalog);
+        merger = new RunMerger(policy, tools, catalog, host.budget());
         refiller = new Refiller(tools, merger, refillPace);
         scrubber = new ArchiveScrubber(
                 tools,

@@ -4,18 +4,32 @@ import java.io.InterruptedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Spreads one thread's long job out, so that it takes only a share of a core. A low priority is not enough: a small
  * virtual machine that is more than half busy is stalled by its host, queries and all.
+ *
+ * <p>The job also stands still while a block arrives. That alone takes most of a small core, on every replica at once, so a
+ * hedge finds no quieter replica to turn to.
  */
 public final class DutyCycle {
     private static final long SLICE_NANOS = 2_000_000;
+    private static final long LOOK_NANOS = 20_000_000;
+
+    /** Longer than a full-size block takes, and short enough that a stuck download does not stop the job. */
+    private static final long LONGEST_YIELD_NANOS = 700_000_000;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+    private final BooleanSupplier blockArriving;
     private double share = 1;
     private long sliceStartNanos = System.nanoTime();
     private long sliceStartCpuNanos = -1;
+
+    public DutyCycle(BooleanSupplier blockArriving) {
+        this.blockArriving = blockArriving;
+    }
 
     /** A share of 1 means no pauses. */
     public void setShare(double share) {
@@ -34,8 +48,15 @@ public final class DutyCycle {
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
         if (share < 1 && sliceStartCpuNanos >= 0) {
             LockSupport.parkNanos((long) (Math.min(cpuNanos - sliceStartCpuNanos, 10 * SLICE_NANOS) / share) - elapsed);
+            yieldToBlock();
         }
         sliceStartNanos = System.nanoTime();
         sliceStartCpuNanos = cpuNanos;
+    }
+
+    private void yieldToBlock() {
+        for (long waited = 0; waited < LONGEST_YIELD_NANOS && blockArriving.getAsBoolean(); waited += LOOK_NANOS) {
+            LockSupport.parkNanos(LOOK_NANOS);
+        }
     }
 }

@@ -23,6 +23,7 @@ final class Archiver {
     private final Settler settler;
     private final RunPolicy policy;
     private final DiskBudget budget;
+    private final SealedPages pages;
 
     /** The entries below this have been cut here, and are sealed. */
     private long cutCount;
@@ -31,7 +32,8 @@ final class Archiver {
     private volatile long skippedCount;
     private volatile long warmedCount;
 
-    Archiver(SharedHistory history, Settler settler, RunPolicy policy, DiskBudget budget) {
+    Archiver(SharedHistory history, Settler settler, RunPolicy policy, DiskBudget budget, SealedPages pages) {
+        this.pages = pages;
         this.budget = budget;
         this.history = history;
         this.settler = settler;
@@ -70,6 +72,9 @@ final class Archiver {
                 && newest.settledCount() <= window.settledCount()
                 && (full || isCut(newest, window))) {
             settler.adopt(newest);
+            for (Settled entry : window.settled()) {
+                pages.release(entry.block());
+            }
             history.dropReplaced();
             history.trim();
             return TaskStep.WORKED;

@@ -111,7 +111,13 @@ final class BlockFiles implements AutoCloseable {
     }
 
     void readAhead(BlockInfo block, long position, long length) {
-        ReadAhead.start(folder.block(block.hash()), position, length);
+        PageCache.fetch(folder.block(block.hash()), position, length);
+    }
+
+    /** Frees the memory that a file takes. It can still be read. */
+    void dropFromMemory(BlockInfo block) throws IOException {
+        open.forget(block.hash());
+        PageCache.drop(folder.block(block.hash()));
     }
 
     /** The caller has its one reference. */

@@ -85,9 +85,10 @@ public final class BlockStore implements AutoCloseable {
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
         sealed = new SealedHistory(
                 history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
-        archiver = new Archiver(history, settler, settings.policy(), budget);
+        SealedPages pages = new SealedPages(history, sealedFile, files);
+        archiver = new Archiver(history, settler, settings.policy(), budget, pages);
         upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files, counters);
-        scrubber = new Scrubber(keeper, cache, files);
+        scrubber = new Scrubber(keeper, cache, files, pages);
         budget.count(
                 this::unsealedBytes,
                 () -> history.cachedBytes() + sealedFile.get().cachedBytes());
