@@ -76,7 +76,7 @@ final class RelayBenchmark {
         Duration cpuBefore = cpu();
         long startNanos = System.nanoTime();
         if (push) {
-            feed.relay.push(block.info(), block.manifest(), feed.path(block), Deltas.NONE);
+            feed.pushStored(block, new Deltas());
         } else {
             feed.relay.seed(block.info(), block.manifest(), feed.path(block));
         }

@@ -75,6 +75,7 @@ public final class FeedNode implements AutoCloseable {
                 network, links, settings.coordinators(), registrar::opened, registrar::received, registrar::closed));
 
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, registrar::replicas));
+        PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
         Intake intake = new Intake(registrar, oldBlocks, spool, relay);
         SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, archive, registrar::current));
         Runnable heartbeat = () -> registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
@@ -86,7 +87,8 @@ public final class FeedNode implements AutoCloseable {
                         "POST",
                         "/v1/blocks",
                         Set.of(PUBLISHER),
-                        new PublishRoute(new BodyBudget(settings.maxRequestBytes()), intake, registrar, metrics))
+                        new PublishRoute(
+                                new BodyBudget(settings.maxRequestBytes()), reader, intake, registrar, metrics))
                 .route(
                         "GET",
                         "/v1/ledger",

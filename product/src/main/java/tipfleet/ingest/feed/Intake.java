@@ -1,14 +1,13 @@
 package tipfleet.ingest.feed;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.ingest.feed.PostReader.Posted;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -21,18 +20,15 @@ import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.relay.Relay;
 
-/** Takes posted blocks into the fleet: encodes them, stores them, offers them and registers them. */
+/** Takes posted blocks into the fleet: stores them, offers them and registers them. */
 final class Intake {
     private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
-
-    /** Half of the successors that a replica imports by default. */
-    private static final int MAX_BACKLOG_TO_PUSH = 8;
 
     /** Less than the silence after which a publisher asks another feed too. */
     private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(400);
 
     /** @param settled what became of it, if it has settled; the log then has nothing to decide */
-    private record Prepared(EncodedBlock encoded, Receipt.@Nullable Status settled) {
+    private record Prepared(EncodedBlock encoded, boolean pushed, Receipt.@Nullable Status settled) {
         BlockInfo info() {
             return encoded.info();
         }
@@ -54,14 +50,14 @@ final class Intake {
      * Stages all but the last of a line of blocks, and places that one as asked. Returns its receipt, or throws the
      * {@link ApiException} to answer with.
      */
-    Receipt accept(List<Block> line, Placement placement) throws IOException, InterruptedException {
+    Receipt accept(List<Posted> line, Placement placement) throws IOException, InterruptedException {
         Chain chain = registrar.awaitChain();
-        boolean attached = hangsFromTree(line.getFirst(), chain);
+        boolean attached = hangsFromTree(line.getFirst().block(), chain);
         List<Prepared> blocks = InParallel.map(line, block -> prepare(block, attached, chain));
         List<FromFeed.Register> posts = new ArrayList<>();
         for (Prepared block : blocks) {
             if (block.settled() == null) {
-                boolean last = block.info().hash().equals(line.getLast().hash());
+                boolean last = block.info().hash().equals(line.getLast().block().hash());
                 posts.add(new FromFeed.Register(block.info(), last ? placement : placement.forAncestors()));
             }
         }
@@ -80,33 +76,35 @@ final class Intake {
     }
 
     /** A known block gets the file that it was registered with, in whichever format that was. */
-    private Prepared prepare(Block block, boolean attached, Chain chain) throws InterruptedException {
+    private Prepared prepare(Posted posted, boolean attached, Chain chain) throws InterruptedException {
+        Block block = posted.block();
         BlockInfo known = chain.known(block.hash());
         if (known != null) {
             boolean settled = chain.find(block.hash()) == null && chain.findStaged(block.hash()) == null;
-            return new Prepared(matching(block, known, chain), settled ? ChainViews.fate(block.hash(), chain) : null);
+            return matching(posted, known, chain, settled ? ChainViews.fate(block.hash(), chain) : null);
         } else if (chain.settledCount() == chain.recentSettled().size()) {
-            return new Prepared(EncodedBlock.of(block), null);
+            return new Prepared(posted.file(), posted.pushed(), null);
         } else if (!attached && block.height() - 1 <= ChainViews.finalHeight(chain)) {
             OldBlocks.Stored old = oldBlocks.find(block.hash()).orElse(null);
             if (old != null) {
                 Receipt.Status fate =
                         Boolean.TRUE.equals(old.abandoned()) ? Receipt.Status.ABANDONED : Receipt.Status.TIP;
-                return new Prepared(matching(block, old.info(), chain), fate);
+                return matching(posted, old.info(), chain, fate);
             }
         }
-        CompletableFuture<List<Hash>> earlierUses = oldBlocks.earlierUses(block.hash());
-        EncodedBlock encoded = EncodedBlock.of(block);
-        List<Hash> digests = earlierUses.join();
+        EncodedBlock encoded = posted.file();
+        List<Hash> digests = posted.earlierUses().join();
         if (!digests.isEmpty() && !digests.contains(encoded.info().digest())) {
             throw PostRefusals.of(Verdict.CONFLICTING_BLOCK, encoded.info(), chain);
         }
-        return new Prepared(encoded, null);
+        return new Prepared(encoded, posted.pushed(), null);
     }
 
-    private static EncodedBlock matching(Block block, BlockInfo known, Chain chain) {
-        return EncodedBlock.matching(block, known)
+    private static Prepared matching(Posted posted, BlockInfo known, Chain chain, Receipt.@Nullable Status settled) {
+        EncodedBlock file = posted.file()
+                .orInFormatOf(known, posted.block())
                 .orElseThrow(() -> PostRefusals.of(Verdict.CONFLICTING_BLOCK, known, chain));
+        return new Prepared(file, false, settled);
     }
 
     /** No settled block does. */
@@ -123,7 +121,7 @@ final class Intake {
         List<BlockInfo> refused = new ArrayList<>();
         blocks.forEach(block -> spool.retain(block.info()));
         try {
-            storeAndOffer(blocks.stream().map(Prepared::encoded).toList());
+            storeAndOffer(blocks);
             List<Verdict> verdicts = register(posts);
             for (int i = 0; i < posts.size(); i++) {
                 if (!accepts(verdicts.get(i))) {
@@ -152,31 +150,19 @@ final class Intake {
         }
     }
 
-    private void storeAndOffer(List<EncodedBlock> blocks) throws InterruptedException {
+    private void storeAndOffer(List<Prepared> blocks) throws InterruptedException {
+        List<EncodedBlock> files = blocks.stream().map(Prepared::encoded).toList();
         try {
-            spool.put(blocks, this::spread);
+            spool.put(files, (file, path) -> {
+                if (blocks.get(files.indexOf(file)).pushed()) {
+                    relay.announce(file.info(), file.chunks(), path);
+                } else {
+                    relay.seed(file.info(), file.chunks(), path);
+                }
+            });
         } catch (IOException e) {
             LOG.error("cannot store block {}: {}", blocks.getFirst().info(), e.toString());
             throw new ApiException(503, "feed_disk", "the feed cannot write to its disk (" + e + "); retry");
-        }
-    }
-
-    /**
-     * A new block is pushed while it is synced and registered, so it may be one that is then refused. When the fleet is
-     * far behind, replicas would have to drop it, and it waits until they ask.
-     */
-    private void spread(EncodedBlock block, Path file) throws IOException {
-        Chain chain = registrar.lastKnown();
-        BlockInfo info = block.info();
-        boolean isNew = chain.known(info.hash()) == null && info.height() > ChainViews.finalHeight(chain);
-        if (isNew && chain.successors().size() < MAX_BACKLOG_TO_PUSH) {
-            relay.push(
-                    info,
-                    block.chunks(),
-                    file,
-                    RepeatedPayments.deltas(block, chain, rival -> spool.has(rival) ? spool.path(rival) : null));
-        } else {
-            relay.seed(info, block.chunks(), file);
         }
     }
 

@@ -18,13 +18,15 @@ import tipfleet.storage.blockjson.MalformedBlockException;
 /** {@code POST /v1/blocks}. */
 final class PublishRoute implements ApiServer.Handler {
     private final BodyBudget budget;
+    private final PostReader reader;
     private final Intake intake;
     private final Registrar registrar;
     private final Counter outcomes;
     private final Histogram acceptSeconds;
 
-    PublishRoute(BodyBudget budget, Intake intake, Registrar registrar, PrometheusRegistry metrics) {
+    PublishRoute(BodyBudget budget, PostReader reader, Intake intake, Registrar registrar, PrometheusRegistry metrics) {
         this.budget = budget;
+        this.reader = reader;
         this.intake = intake;
         this.registrar = registrar;
         outcomes = Counter.builder()
@@ -65,8 +67,9 @@ final class PublishRoute implements ApiServer.Handler {
     private Receipt accept(ApiCall call, Placement placement) throws IOException, InterruptedException {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
-        try (InputStream body = budget.admit(call.body(), length == null ? 0 : Long.parseLong(length), form.weight)) {
-            return intake.accept(form.read(body), placement);
+        long declaredBytes = length == null ? 0 : Long.parseLong(length);
+        try (InputStream body = budget.admit(call.body(), declaredBytes, form.weight)) {
+            return intake.accept(reader.read(form, body, declaredBytes), placement);
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));
         }

@@ -42,8 +42,6 @@ public final class BlockMember {
     /** The filter is read with every receipt, so it stops growing at 16 KiB. */
     private static final int MOST_KEYS = 8192;
 
-    static final int LARGEST_OVERHEAD = PREFIX_BYTES + 2 * MOST_KEYS + Long.BYTES;
-
     /** Stands for "some log", so that a search with no conditions can skip a block too. */
     private static final long ANY_LOG = Murmur.fold(0, -1);
 

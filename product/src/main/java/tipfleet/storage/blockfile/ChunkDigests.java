@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
+import java.util.Collection;
 import tipfleet.protocol.ledger.Hash;
 
 /**
@@ -48,6 +48,17 @@ public final class ChunkDigests {
         return new ChunkDigests(digests.array());
     }
 
+    static ChunkDigests of(Collection<Hash> chunks) {
+        ByteBuffer digests = ByteBuffer.allocate(chunks.size() * Hash.BYTES);
+        chunks.forEach(digest -> digest.write(digests));
+        return new ChunkDigests(digests.array());
+    }
+
+    /** Digests one chunk, leaving its position alone. */
+    public static Hash ofChunk(ByteBuffer chunk) {
+        return Hash.of(sha256(chunk.duplicate()));
+    }
+
     /** Reads {@link #toBytes}. Trust the result only if its {@link #root} is the registered digest. */
     public static ChunkDigests parse(byte[] bytes) {
         if (bytes.length % Hash.BYTES != 0) {
@@ -71,11 +82,15 @@ public final class ChunkDigests {
 
     /** Whether the buffer's remaining bytes are that chunk. Leaves its position alone. */
     public boolean matches(int index, ByteBuffer chunk) {
-        if (index < 0 || index >= count()) {
-            return false;
-        }
-        int at = index * Hash.BYTES;
-        return Arrays.equals(sha256(chunk.duplicate()), 0, Hash.BYTES, digests, at, at + Hash.BYTES);
+        return lists(index, ofChunk(chunk));
+    }
+
+    /** Whether that chunk has that digest. */
+    public boolean lists(int index, Hash digest) {
+        return index >= 0
+                && index < count()
+                && Hash.read(ByteBuffer.wrap(digests, index * Hash.BYTES, Hash.BYTES))
+                        .equals(digest);
     }
 
     private static byte[] sha256(ByteBuffer bytes) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 
 /** A block file in memory. Equal blocks give equal bytes, on any machine. */
 public final class EncodedBlock {
@@ -15,32 +16,26 @@ public final class EncodedBlock {
     private final ByteBuffer bytes;
     private final ChunkDigests chunks;
 
-    private EncodedBlock(Encoder encoder) {
-        bytes = encoder.encode();
-        chunks = ChunkDigests.of(bytes);
-        info = new BlockInfo(encoder.block.header(), bytes.remaining(), chunks.root());
+    EncodedBlock(BlockHeader header, ByteBuffer bytes, ChunkDigests chunks) {
+        this.bytes = bytes;
+        this.chunks = chunks;
+        info = new BlockInfo(header, bytes.remaining(), chunks.root());
     }
 
     /** Encodes a block, or throws {@link InvalidBlockException} if it breaks the {@link BlockRules}. */
     public static EncodedBlock of(Block block) {
-        BlockRules.check(block);
-        return new EncodedBlock(new Format2Encoder(block));
+        return new BlockEncoder(block.header(), BinaryBlock.size(block), BlockEncoder.Listener.NONE).finish(block);
     }
 
-    /**
-     * The file that was registered as {@code known}, in whichever format it has, if this block has the same content.
-     *
-     * @throws InvalidBlockException if the block breaks the {@link BlockRules}
-     */
-    public static Optional<EncodedBlock> matching(Block block, BlockInfo known) {
-        EncodedBlock newest = of(block);
-        return Optional.of(newest.info.equals(known) ? newest : inFormat1(block))
-                .filter(encoded -> encoded.info.equals(known));
+    /** The file that was registered as {@code known}, in whichever format it has, if this one's block has the same content. */
+    public Optional<EncodedBlock> orInFormatOf(BlockInfo known, Block block) {
+        return Optional.of(info.equals(known) ? this : inFormat1(block)).filter(encoded -> encoded.info.equals(known));
     }
 
     /** The file that release 0.4.0 made of a block that keeps the {@link BlockRules}. */
     public static EncodedBlock inFormat1(Block block) {
-        return new EncodedBlock(new Format1Encoder(block));
+        ByteBuffer bytes = Format1Encoder.encode(block);
+        return new EncodedBlock(block.header(), bytes, ChunkDigests.of(bytes));
     }
 
     public BlockInfo info() {

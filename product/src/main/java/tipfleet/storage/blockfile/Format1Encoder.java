@@ -1,5 +1,6 @@
 package tipfleet.storage.blockfile;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.Account;
@@ -16,24 +17,34 @@ import tipfleet.protocol.ledger.Transaction;
 final class Format1Encoder extends Encoder {
     private static final int LONGEST_RUN = 32;
 
-    Format1Encoder(Block block) {
-        super(withoutTransfers(block), sizeBound(block));
+    private Format1Encoder(Block block) {
+        super(block.header(), 0);
+        reserve(sizeBound(block) + FrameReader.OVERHEAD + block.ethereum().length());
+    }
+
+    static ByteBuffer encode(Block published) {
+        Block block = withoutTransfers(published);
+        Format1Encoder encoder = new Format1Encoder(block);
+        block.transactions().forEach(encoder::add);
+        return encoder.finish(block);
     }
 
     @Override
-    int writeTransaction(int index) {
+    int writeTransaction(int index, Transaction transaction) {
         Fields.putVarint(frames.begin(), index);
-        Fields.putTransaction(out, transactions.get(index), Amounts::putAsDigits);
-        return frames.end();
+        int fields = out.position();
+        Fields.putTransaction(out, transaction, Amounts::putAsDigits);
+        frames.end();
+        return fields;
     }
 
     @Override
-    Bytes storedMember() {
+    Bytes storedMember(Block block) {
         return block.ethereum();
     }
 
     @Override
-    Layout writeIndexes(int ethereum) {
+    Layout writeIndexes(Block block, int ethereum) {
         int[] accounts =
                 KeyOrder.of(block.accounts().stream().map(Account::address).toList(), Address::w0);
         frames.begin();
@@ -44,12 +55,12 @@ final class Format1Encoder extends Encoder {
                 block.header(),
                 ethereum,
                 accountOrder,
-                writeAccountTable(accounts),
-                writeHistoryTable(),
-                writeTransactionTable());
+                writeAccountTable(block, accounts),
+                writeHistoryTable(block.transactions()),
+                writeTransactionTable(block.transactions()));
     }
 
-    private int writeAccountTable(int[] accounts) {
+    private int writeAccountTable(Block block, int[] accounts) {
         TableWriter table = new TableWriter(frames, out, Address.BYTES, accounts.length);
         for (int index : accounts) {
             Account account = block.accounts().get(index);
@@ -61,7 +72,7 @@ final class Format1Encoder extends Encoder {
         return table.finish();
     }
 
-    private int writeHistoryTable() {
+    private int writeHistoryTable(List<Transaction> transactions) {
         Mentions mentions = new Mentions(List.of(), transactions, positions);
         TableWriter table = new TableWriter(frames, out, Format1Index.HISTORY_KEY_BYTES, mentions.groups());
         for (int group = 0; group < mentions.groups(); group++) {
@@ -78,7 +89,7 @@ final class Format1Encoder extends Encoder {
         return table.finish();
     }
 
-    private int writeTransactionTable() {
+    private int writeTransactionTable(List<Transaction> transactions) {
         List<Hash> hashes = transactions.stream().map(Transaction::hash).toList();
         TableWriter table = new TableWriter(frames, out, Hash.BYTES, hashes.size());
         for (int index : KeyOrder.of(hashes, Hash::w0)) {

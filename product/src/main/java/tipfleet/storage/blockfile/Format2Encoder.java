@@ -1,36 +1,43 @@
 package tipfleet.storage.blockfile;
 
+import java.util.List;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Transaction;
 
 /** Writes the format of every new block. {@link Format2Index} describes its indexes. */
 final class Format2Encoder extends Encoder {
-    Format2Encoder(Block block) {
-        super(block, sizeBound(block));
+    Format2Encoder(BlockHeader header, long expectedBytes) {
+        super(header, expectedBytes);
     }
 
     @Override
-    int writeTransaction(int index) {
-        Transaction transaction = transactions.get(index);
-        Fields.putVarint(frames.begin(Fields.varintSize(index) + Fields.size(transaction)), index);
+    int writeTransaction(int index, Transaction transaction) {
+        int payloadBytes = Fields.varintSize(index) + Fields.size(transaction);
+        reserve(FrameReader.OVERHEAD + payloadBytes);
+        Fields.putVarint(frames.begin(payloadBytes), index);
+        int fields = out.position();
         Fields.putTransaction(out, transaction);
-        return frames.end();
+        frames.end();
+        return fields;
     }
 
     @Override
-    Bytes storedMember() {
+    Bytes storedMember(Block block) {
         return BlockMember.store(block);
     }
 
     @Override
-    Layout writeIndexes(int ethereum) {
+    Layout writeIndexes(Block block, int ethereum) {
+        List<Transaction> transactions = block.transactions();
+        reserve(indexBound(block));
         Mentions mentions = new Mentions(block.accounts(), transactions, positions);
         int accountOrder = writeAccountOrder(mentions);
         int lists = writeLongLists(mentions);
-        int accounts = writeAccountTable(mentions, lists);
+        int accounts = writeAccountTable(block, mentions, lists);
         return new Layout(
                 2,
                 block.header(),
@@ -62,7 +69,7 @@ final class Format2Encoder extends Encoder {
         return start;
     }
 
-    private int writeAccountTable(Mentions mentions, int firstList) {
+    private int writeAccountTable(Block block, Mentions mentions, int firstList) {
         TableWriter table = new TableWriter(frames, out, Address.BYTES, mentions.groups());
         int nextList = firstList;
         for (int group = 0; group < mentions.groups(); group++) {
@@ -88,19 +95,14 @@ final class Format2Encoder extends Encoder {
     }
 
     /**
-     * Besides its fields, a transaction takes at most 18 bytes of frame, index and position. A party takes at most 28 in
-     * the account table and its filter, and an account 29 more than its state. Page frames and directories add under a
-     * sixteenth.
+     * A party takes at most 28 bytes in the account table and its filter, and an account 29 more than its state. Page
+     * frames and directories add under a sixteenth.
      */
-    private static long sizeBound(Block block) {
+    private static long indexBound(Block block) {
         long table = 28L * Mentions.mostParties(block.transactions());
         for (Account account : block.accounts()) {
             table += Fields.stateSize(account) + 29;
         }
-        long bytes = table * 17 / 16;
-        for (Transaction transaction : block.transactions()) {
-            bytes += Fields.size(transaction) + 18 + HashIndex.MOST_BYTES_PER_TRANSACTION;
-        }
-        return bytes;
+        return table * 17 / 16 + (long) block.transactions().size() * HashIndex.MOST_BYTES_PER_TRANSACTION;
     }
 }

@@ -1,12 +1,8 @@
 package tipfleet.storage.relay;
 
-import io.netty.util.ReferenceCounted;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 import tipfleet.protocol.chain.Sources;
-import tipfleet.protocol.ledger.Hash;
-import tipfleet.storage.blockfile.ChunkDigests;
 
 /** The replicas to which this node pushes new blocks, and the stripes that each has subscribed to. */
 final class Children {
@@ -41,20 +37,16 @@ final class Children {
         return subscriptions.values().stream().map(Message.Subscribe::stalls).reduce(StallCount.NONE, StallCount::plus);
     }
 
-    void announce(ChunkDigests manifest) {
-        subscriptions.keySet().forEach(child -> child.send(new Message.Announce(manifest)));
+    void announce(Message.Announce announcement) {
+        subscriptions.keySet().forEach(child -> child.send(announcement));
     }
 
-    /**
-     * A child that has fallen far behind is passed over, and asks the mesh instead.
-     *
-     * @param bytes gives a new reference to the chunk for each child
-     */
-    void push(Hash digest, int chunk, Delivery delivery, int length, Supplier<ReferenceCounted> bytes) {
+    /** A child that has fallen far behind is passed over, and asks the mesh instead. The caller keeps its reference. */
+    void push(Message.Push push) {
         subscriptions.forEach((child, subscription) -> {
-            if ((subscription.stripes() >> chunk % Sources.STRIPES & 1) != 0 && !child.isBacklogged()) {
-                metrics.sentBytes.inc(length);
-                child.send(new Message.ChunkOut(digest, chunk, bytes.get(), delivery));
+            if ((subscription.stripes() >> push.chunk() % Sources.STRIPES & 1) != 0 && !child.isBacklogged()) {
+                metrics.sentBytes.inc(push.bytes().readableBytes());
+                child.send(push.retained());
             }
         });
     }

@@ -44,71 +44,89 @@ final class ChunkReceiver {
 
     /** Gives a new download what was pushed before it began. */
     void takeHeldChunks(Download download) {
-        Hash digest = download.block.digest();
-        ChunkDigests manifest = pushes.manifest(digest);
+        ChunkDigests manifest = pushes.manifest(download.block.hash());
         if (manifest != null) {
-            manifest(digest, manifest);
-            pushes.drain(digest, (bytes, chunk) -> store(download, chunk, bytes));
+            manifest(manifest);
         }
     }
 
     /** A manifest is found by its own root, so a false one matches no download. */
-    void manifest(Hash root, ChunkDigests manifest) {
-        Download download = downloads.get(root);
+    void manifest(ChunkDigests manifest) {
+        Download download = downloads.get(manifest.root());
         if (download == null || download.share != null || download.result.isDone()) {
             return;
         }
         uploads.share(download.begin(manifest));
+        pushes.drain(download.block.hash(), chunk -> storeIfListed(download, chunk));
     }
 
     /** Returns false if the source sent something else than the chunk. */
-    boolean take(Connection source, Message.ChunkIn chunk) {
+    boolean takeRequested(Connection source, Message.ChunkIn chunk) {
         metrics.receivedBytes.inc(chunk.bytes().readableBytes());
         Download download = downloads.get(chunk.digest());
-        boolean toForward = pushes.awaits(chunk.digest(), chunk.chunk());
-        ChunkDigests manifest =
-                download != null && download.share != null ? download.share.manifest : pushes.manifest(chunk.digest());
-        if (manifest == null || !(toForward || (download != null && download.lacks(chunk.chunk())))) {
+        if (download == null || download.share == null || !download.lacks(chunk.chunk())) {
             return true;
-        } else if (!manifest.matches(chunk.chunk(), chunk.bytes().nioBuffer())) {
-            LOG.warn("{} sent a corrupt chunk {} of the file {}", source, chunk.chunk(), chunk.digest());
-            metrics.corruptChunks.inc();
+        }
+        Hash digest = ChunkDigests.ofChunk(chunk.bytes().nioBuffer());
+        if (!download.share.manifest.lists(chunk.chunk(), digest)) {
+            noteCorrupt(source, chunk.chunk(), download.block.hash());
             source.send(new Message.Corrupt(chunk.digest(), chunk.chunk()));
             return false;
         }
-        if (toForward) {
-            pushes.forward(chunk);
-        }
-        keep(chunk);
+        pushes.mend(new Message.Push(download.block.hash(), chunk.chunk(), digest, false, chunk.bytes()));
+        store(download, chunk.chunk(), chunk.bytes());
         return true;
     }
 
-    /** It goes on unchecked, since a replica below may have a base that this one lacks. */
-    void takeDelta(Message.ChunkIn delta) {
-        metrics.receivedBytes.inc(delta.bytes().readableBytes());
-        ChunkDigests manifest = pushes.manifest(delta.digest());
-        if (manifest == null || !pushes.awaits(delta.digest(), delta.chunk())) {
+    void takePushed(Connection parent, Message.Push chunk) {
+        metrics.receivedBytes.inc(chunk.bytes().readableBytes());
+        if (pushes.hasSeen(chunk)) {
             return;
+        } else if (chunk.delta()) {
+            takeDelta(chunk);
+        } else if (isSound(chunk)) {
+            pushes.forward(chunk);
+            keep(chunk);
+        } else {
+            noteCorrupt(parent, chunk.chunk(), chunk.block());
         }
+    }
+
+    /** It goes on unchecked, since a replica below may have a base that this one lacks. */
+    private void takeDelta(Message.Push delta) {
         pushes.forward(delta);
         ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(ChunkDigests.CHUNK_BYTES);
         try {
-            if (Deltas.expand(delta.bytes().duplicate(), files, bytes)
-                    && manifest.matches(delta.chunk(), bytes.nioBuffer())) {
+            Message.Push chunk = new Message.Push(delta.block(), delta.chunk(), delta.digest(), false, bytes);
+            if (Deltas.expand(delta.bytes().duplicate(), files, bytes) && isSound(chunk)) {
                 metrics.savedBytes.inc(
                         Math.max(0, bytes.readableBytes() - delta.bytes().readableBytes()));
-                keep(new Message.ChunkIn(delta.digest(), delta.chunk(), bytes, Delivery.PUSHED));
+                keep(chunk);
             }
         } finally {
             bytes.release();
         }
     }
 
-    private void keep(Message.ChunkIn verified) {
-        Download download = downloads.get(verified.digest());
-        if (download == null) {
-            pushes.hold(verified);
-        } else {
+    private static boolean isSound(Message.Push chunk) {
+        return ChunkDigests.ofChunk(chunk.bytes().nioBuffer()).equals(chunk.digest());
+    }
+
+    private void noteCorrupt(Connection source, int chunk, Hash block) {
+        LOG.warn("{} sent a corrupt chunk {} of block {}", source, chunk, block);
+        metrics.corruptChunks.inc();
+    }
+
+    private void keep(Message.Push verified) {
+        downloads.values().stream()
+                .filter(download ->
+                        download.share != null && download.block.hash().equals(verified.block()))
+                .findFirst()
+                .ifPresentOrElse(download -> storeIfListed(download, verified), () -> pushes.hold(verified));
+    }
+
+    private void storeIfListed(Download download, Message.Push verified) {
+        if (download.share != null && download.share.manifest.lists(verified.chunk(), verified.digest())) {
             store(download, verified.chunk(), verified.bytes());
         }
     }

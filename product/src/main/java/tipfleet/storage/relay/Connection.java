@@ -18,7 +18,7 @@ import tipfleet.storage.blockfile.ChunkDigests;
 
 /** One authenticated connection between a sink and a source, from either end. It lives on the relay's event loop. */
 final class Connection extends ChannelInboundHandlerAdapter {
-    static final String SERVICE = "relay/2";
+    static final String SERVICE = "relay/3";
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int PING_SECONDS = 1;
@@ -97,7 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 handler.received(this, (Message) message);
             }
         } finally {
-            if (message instanceof Message.ChunkIn chunk) {
+            if (message instanceof Message.Received chunk) {
                 chunk.bytes().release();
             }
         }

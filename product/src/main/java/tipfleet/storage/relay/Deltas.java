@@ -31,39 +31,23 @@ import tipfleet.protocol.ledger.Hash;
  * replica that lacks a base gets the chunk from the mesh.
  */
 public final class Deltas {
-    public static final Deltas NONE = new Deltas(Map.of());
+    private final Map<Integer, List<Repeat>> byChunk = new HashMap<>();
 
-    private final Map<Integer, byte[]> byChunk;
-
-    private Deltas(Map<Integer, byte[]> byChunk) {
-        this.byChunk = byChunk;
-    }
-
-    /** Makes a delta of each chunk that it shortens by a quarter. The repeats are in order, from at most 255 bases. */
-    public static Deltas of(ByteBuffer file, List<Repeat> repeats) {
-        Map<Integer, List<Repeat>> within = new HashMap<>();
-        for (Repeat repeat : repeats) {
-            int end = repeat.at() + repeat.length();
-            for (int at = repeat.at(); at < end; at = (at / CHUNK_BYTES + 1) * CHUNK_BYTES) {
-                int length = Math.min(end - at, CHUNK_BYTES - at % CHUNK_BYTES);
-                within.computeIfAbsent(at / CHUNK_BYTES, _ -> new ArrayList<>())
-                        .add(new Repeat(at, length, repeat.base(), repeat.atInBase() + at - repeat.at()));
-            }
+    /** Notes what a block's file repeats. The repeats come in order, from at most 255 bases, and on one thread. */
+    public void add(Repeat repeat) {
+        int end = repeat.at() + repeat.length();
+        for (int at = repeat.at(); at < end; at = (at / CHUNK_BYTES + 1) * CHUNK_BYTES) {
+            int length = Math.min(end - at, CHUNK_BYTES - at % CHUNK_BYTES);
+            byChunk.computeIfAbsent(at / CHUNK_BYTES, _ -> new ArrayList<>())
+                    .add(new Repeat(at % CHUNK_BYTES, length, repeat.base(), repeat.atInBase() + at - repeat.at()));
         }
-        Map<Integer, byte[]> byChunk = new HashMap<>();
-        within.forEach((chunk, parts) -> {
-            int start = chunk * CHUNK_BYTES;
-            int length = Math.min(CHUNK_BYTES, file.limit() - start);
-            byte[] delta = encode(file, start, start + length, parts);
-            if (4L * delta.length <= 3L * length) {
-                byChunk.put(chunk, delta);
-            }
-        });
-        return new Deltas(byChunk);
     }
 
-    Optional<byte[]> find(int chunk) {
-        return Optional.ofNullable(byChunk.get(chunk));
+    /** The chunk's delta, if that is shorter by a quarter. */
+    Optional<byte[]> of(int chunk, ByteBuffer bytes) {
+        return Optional.ofNullable(byChunk.get(chunk))
+                .map(repeats -> encode(bytes, repeats))
+                .filter(delta -> 4L * delta.length <= 3L * bytes.limit());
     }
 
     /**
@@ -101,18 +85,19 @@ public final class Deltas {
         }
     }
 
-    private static byte[] encode(ByteBuffer file, int start, int end, List<Repeat> repeats) {
+    private static byte[] encode(ByteBuffer chunk, List<Repeat> repeats) {
         List<Hash> bases = repeats.stream().map(Repeat::base).distinct().toList();
         ByteBuf out = Unpooled.buffer(CHUNK_BYTES / 4).writeByte(bases.size());
         bases.forEach(base -> out.writeBytes(base.toBytes()));
-        int at = start;
+        int at = 0;
         for (Repeat repeat : repeats) {
-            out.writeMedium(repeat.at() - at).writeBytes(file.slice(at, repeat.at() - at));
+            out.writeMedium(repeat.at() - at).writeBytes(chunk.slice(at, repeat.at() - at));
             out.writeMedium(repeat.length())
                     .writeByte(bases.indexOf(repeat.base()))
                     .writeInt(repeat.atInBase());
             at = repeat.at() + repeat.length();
         }
-        return ByteBufUtil.getBytes(out.writeMedium(end - at).writeBytes(file.slice(at, end - at)));
+        int rest = chunk.limit() - at;
+        return ByteBufUtil.getBytes(out.writeMedium(rest).writeBytes(chunk.slice(at, rest)));
     }
 }

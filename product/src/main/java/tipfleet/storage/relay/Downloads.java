@@ -94,23 +94,15 @@ final class Downloads implements Connection.Handler {
     public void received(Connection source, Message message) {
         switch (message) {
             case Message.Announce announce -> {
-                Hash digest = announce.chunks().root();
-                pushes.announced(digest, announce.chunks());
-                receiver.manifest(digest, announce.chunks());
+                pushes.announced(announce);
+                receiver.manifest(announce.chunks());
                 return;
             }
-            case Message.ChunkIn chunk
-            when chunk.delivery() == Delivery.DELTA -> {
-                receiver.takeDelta(chunk);
+            case Message.Push chunk -> {
+                receiver.takePushed(source, chunk);
                 return;
             }
-            case Message.ChunkIn chunk
-            when chunk.delivery() == Delivery.PUSHED -> {
-                receiver.take(source, chunk);
-                return;
-            }
-            case Message.Manifest manifest ->
-                receiver.manifest(manifest.chunks().root(), manifest.chunks());
+            case Message.Manifest manifest -> receiver.manifest(manifest.chunks());
             case Message.Have have -> {
                 Download download = downloads.get(have.digest());
                 if (download != null && download.share != null) {
@@ -119,7 +111,8 @@ final class Downloads implements Connection.Handler {
             }
             case Message.ChunkIn chunk -> {
                 long nowNanos = System.nanoTime();
-                scheduler.answered(source, chunk.digest(), chunk.chunk(), receiver.take(source, chunk), nowNanos);
+                scheduler.answered(
+                        source, chunk.digest(), chunk.chunk(), receiver.takeRequested(source, chunk), nowNanos);
                 metrics.requestedBytes.inc(chunk.bytes().readableBytes());
             }
             case Message.Declined declined ->
@@ -199,7 +192,9 @@ final class Downloads implements Connection.Handler {
     private boolean needsMesh(Download download) {
         Hash digest = download.block.digest();
         boolean pushed = download.urgency == Urgency.LIVE && parents.any();
-        int limit = pushed ? pushes.overdueBelow(digest, download.startNanos, System.nanoTime()) : Integer.MAX_VALUE;
+        int limit = pushed
+                ? pushes.overdueBelow(download.block, download.startNanos, System.nanoTime())
+                : Integer.MAX_VALUE;
         scheduler.limit(digest, limit);
         return download.lacksAnyBelow(limit);
     }

@@ -2,19 +2,19 @@ package tipfleet.storage.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.FileRegion;
-import io.netty.util.ReferenceCounted;
 import java.util.BitSet;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ChunkDigests;
 
 /**
- * What a sink and its source say to each other. A file is named by its content digest.
+ * What a sink and its source say to each other. A file is named by its content digest. A push begins before that is
+ * known, so it is named by the block's hash.
  *
  * <pre>
  * sink                   source
  *   Subscribe ------->            for as long as the source is its parent in a tree
- *             &lt;-------  Announce
- *             &lt;-------  Chunk    each one of the stripes, unasked
+ *             &lt;-------  Push     each chunk of the stripes, unasked
+ *             &lt;-------  Announce among those, or after them
  *
  *   Want      ------->            at once, or whenever it comes to have the file
  *             &lt;-------  Manifest
@@ -33,8 +33,24 @@ sealed interface Message {
         static final Subscribe NOTHING = new Subscribe(0, StallCount.NONE);
     }
 
-    /** The chunks of the file with these digests are about to be pushed. */
-    record Announce(ChunkDigests chunks) implements Message {}
+    /** The block's file is complete and has these digests. Whatever has not been pushed of it is about to be. */
+    record Announce(Hash block, ChunkDigests chunks) implements Message {}
+
+    /** A message with a chunk's bytes, which its receiver releases. */
+    sealed interface Received extends Message {
+        ByteBuf bytes();
+    }
+
+    /**
+     * A chunk on its way down a tree. Its digest is only the feed's word until the block's is registered.
+     *
+     * @param delta whether the bytes are one of the {@link Deltas}, and not the chunk itself
+     */
+    record Push(Hash block, int chunk, Hash digest, boolean delta, ByteBuf bytes) implements Received {
+        Push retained() {
+            return new Push(block, chunk, digest, delta, bytes.retainedDuplicate());
+        }
+    }
 
     record Want(Hash digest, Hash block) implements Message {}
 
@@ -52,9 +68,9 @@ sealed interface Message {
 
     record Declined(Hash digest, int chunk) implements Message {}
 
-    /** A chunk as it leaves: a {@link ByteBuf}, or a {@link FileRegion} that the kernel copies to the socket. */
-    record ChunkOut(Hash digest, int chunk, ReferenceCounted bytes, Delivery delivery) implements Message {}
+    /** A requested chunk as it leaves. The kernel copies it to the socket. */
+    record ChunkOut(Hash digest, int chunk, FileRegion bytes) implements Message {}
 
-    /** A chunk as it arrives. The receiver releases the bytes. */
-    record ChunkIn(Hash digest, int chunk, ByteBuf bytes, Delivery delivery) implements Message {}
+    /** A requested chunk as it arrives. */
+    record ChunkIn(Hash digest, int chunk, ByteBuf bytes) implements Received {}
 }

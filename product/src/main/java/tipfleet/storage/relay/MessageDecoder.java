@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
 import java.util.BitSet;
-import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
@@ -37,17 +36,18 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
     static final int CHUNK = 8;
     static final int SUBSCRIBE = 9;
     static final int ANNOUNCE = 10;
-
-    /** A chunk's frame gives its place in this list. */
-    static final List<Delivery> DELIVERIES = List.of(Delivery.REQUESTED, Delivery.PUSHED, Delivery.DELTA);
+    static final int PUSH = 11;
 
     /** Room for the manifest of a 4 GB file. */
     private static final int MAX_FRAME_BYTES = 1 << 20;
 
     static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-    /** The type, the digest, the number and the delivery that come before a chunk's bytes. */
-    private static final int CHUNK_FIELDS_BYTES = 1 + Hash.BYTES + Integer.BYTES + 1;
+    /** The type, the file and the number that come before a chunk's bytes. */
+    private static final int CHUNK_FIELDS_BYTES = 1 + Hash.BYTES + Integer.BYTES;
+
+    /** A pushed chunk also has its digest, and says whether it is a delta. */
+    private static final int PUSH_FIELDS_BYTES = CHUNK_FIELDS_BYTES + Hash.BYTES + 1;
 
     private final ByteBuf header =
             Unpooled.wrappedBuffer(new byte[HEADER_BYTES]).clear();
@@ -57,11 +57,12 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
 
     /** The check of the type and fields that are the buffer's readable bytes. */
     static int fieldsCheck(ByteBuf fields) {
-        boolean chunk = fields.getByte(fields.readerIndex()) == CHUNK;
-        return check(
-                fields,
-                fields.readerIndex(),
-                chunk ? Math.min(CHUNK_FIELDS_BYTES, fields.readableBytes()) : fields.readableBytes());
+        int checkedBytes = switch (fields.getByte(fields.readerIndex())) {
+            case CHUNK -> CHUNK_FIELDS_BYTES;
+            case PUSH -> PUSH_FIELDS_BYTES;
+            default -> Integer.MAX_VALUE;
+        };
+        return check(fields, fields.readerIndex(), Math.min(checkedBytes, fields.readableBytes()));
     }
 
     static int check(ByteBuf bytes, int from, int length) {
@@ -126,7 +127,7 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
         return switch (type) {
             case PING -> new Message.Ping();
             case SUBSCRIBE -> new Message.Subscribe(in.readByte(), new StallCount(index(in), index(in)));
-            case ANNOUNCE -> new Message.Announce(ChunkDigests.parse(rest(in)));
+            case ANNOUNCE -> new Message.Announce(hash(in), ChunkDigests.parse(rest(in)));
             case WANT -> new Message.Want(hash(in), hash(in));
             case UNWANT -> new Message.Unwant(hash(in));
             case REQUEST ->
@@ -135,16 +136,14 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
             case MANIFEST -> new Message.Manifest(ChunkDigests.parse(rest(in)));
             case HAVE -> new Message.Have(hash(in), BitSet.valueOf(rest(in)));
             case DECLINED -> new Message.Declined(hash(in), index(in));
-            case CHUNK -> chunk(in);
+            case CHUNK -> new Message.ChunkIn(hash(in), index(in), chunk(in));
+            case PUSH -> new Message.Push(hash(in), index(in), hash(in), in.readBoolean(), chunk(in));
             default -> throw new CorruptedFrameException("unknown message type " + type);
         };
     }
 
-    private static Message chunk(ByteBuf in) {
-        Hash digest = hash(in);
-        int chunk = index(in);
-        Delivery delivery = DELIVERIES.get(in.readByte());
-        return new Message.ChunkIn(digest, chunk, in.readRetainedSlice(in.readableBytes()), delivery);
+    private static ByteBuf chunk(ByteBuf in) {
+        return in.readRetainedSlice(in.readableBytes());
     }
 
     private static Hash hash(ByteBuf in) {

@@ -2,7 +2,6 @@ package tipfleet.storage.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.FileRegion;
 import io.netty.handler.codec.MessageToMessageEncoder;
 import java.util.List;
 import tipfleet.protocol.ledger.Hash;
@@ -26,7 +25,7 @@ final class MessageEncoder extends MessageToMessageEncoder<Message> {
                         .writeInt(stalls.stalled())
                         .writeInt(stalls.replicas());
             case Message.Announce announce ->
-                frame.writeByte(MessageDecoder.ANNOUNCE)
+                begin(frame, MessageDecoder.ANNOUNCE, announce.block())
                         .writeBytes(announce.chunks().toBytes());
             case Message.Want want ->
                 begin(frame, MessageDecoder.WANT, want.digest())
@@ -46,13 +45,17 @@ final class MessageEncoder extends MessageToMessageEncoder<Message> {
                         .writeBytes(have.chunks().toByteArray());
             case Message.Declined declined ->
                 begin(frame, MessageDecoder.DECLINED, declined.digest()).writeInt(declined.chunk());
+            case Message.Push push -> {
+                begin(frame, MessageDecoder.PUSH, push.block())
+                        .writeInt(push.chunk())
+                        .writeBytes(push.digest().toBytes())
+                        .writeBoolean(push.delta());
+                trailingBytes = push.bytes().readableBytes();
+                out.add(push.bytes());
+            }
             case Message.ChunkOut chunk -> {
-                begin(frame, MessageDecoder.CHUNK, chunk.digest())
-                        .writeInt(chunk.chunk())
-                        .writeByte(MessageDecoder.DELIVERIES.indexOf(chunk.delivery()));
-                trailingBytes = chunk.bytes() instanceof FileRegion region
-                        ? region.count()
-                        : ((ByteBuf) chunk.bytes()).readableBytes();
+                begin(frame, MessageDecoder.CHUNK, chunk.digest()).writeInt(chunk.chunk());
+                trailingBytes = chunk.bytes().count();
                 out.add(chunk.bytes());
             }
             case Message.ChunkIn _ -> throw new IllegalArgumentException("a chunk leaves as a ChunkOut");

@@ -1,12 +1,16 @@
 package tipfleet.storage.relay;
 
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
+import tipfleet.protocol.ledger.Hash;
 
 /**
- * The feed's end of the trees: sends each new block's chunks to the roots in order, and so sets the pace of the whole fleet.
+ * The feed's end of the trees: sends each new block's chunks to the roots as they are encoded, and so sets the pace of
+ * the whole fleet. Announced blocks go first, one after another, and of each block the lowest chunk that is ready.
  *
  * <p>A block at full speed takes all the processor time that a small machine has. Where a hypervisor enforces a quota,
  * the whole machine is then stopped for tens of milliseconds at a time, and no thread priority protects queries from
@@ -27,17 +31,21 @@ final class Pusher {
     /** A byte that a replica copies from its own disk costs it no packet, but is still hashed and written. */
     private static final int COPIED_BYTES_PER_SENT_BYTE = 3;
 
-    private record Job(Share share, Deltas deltas) {}
+    /** @param length that of the chunk, which a delta stands for */
+    private record Ready(Message.Push push, int length) {}
+
+    private static final Comparator<Ready> LOWEST_FIRST =
+            Comparator.comparingInt(ready -> ready.push().chunk());
 
     private final Loop loop;
     private final Children children;
     private final RelayMetrics metrics;
-    private final Queue<Job> queue = new ArrayDeque<>();
+    private final SequencedMap<Hash, Queue<Ready>> announced = new LinkedHashMap<>();
+    private final SequencedMap<Hash, Queue<Ready>> unannounced = new LinkedHashMap<>();
     private final Credit credit = new Credit(MAX_CREDIT_NANOS, Long.MAX_VALUE, System.nanoTime());
     private long fixedBytesPerSecond;
     private long bytesPerSecond;
     private long queuedBytes;
-    private int nextChunk;
 
     Pusher(Loop loop, Children children, RelayMetrics metrics) {
         this.loop = loop;
@@ -49,57 +57,56 @@ final class Pusher {
         fixedBytesPerSecond = rate;
     }
 
-    void push(Share share, Deltas deltas) {
-        boolean idle = queue.isEmpty();
-        share.file.retain();
-        queue.add(new Job(share, deltas));
-        queuedBytes += share.file.sizeBytes();
+    /** The bytes must be on the heap, since they are never released. */
+    void push(Message.Push push, int length) {
+        boolean idle = queuedBytes == 0;
+        unannounced
+                .computeIfAbsent(push.block(), _ -> new PriorityQueue<>(LOWEST_FIRST))
+                .add(new Ready(push, length));
+        queuedBytes += length;
         long usual = children.stalls().callsForPacing() ? PACED_BYTES_PER_SECOND : FULL_BYTES_PER_SECOND;
         long needed = queuedBytes * 1_000 / LONGEST_BACKLOG.toMillis();
         // A rate that has been raised stays so until the backlog is gone.
         bytesPerSecond = Math.max(
                 Math.max(fixedBytesPerSecond > 0 ? fixedBytesPerSecond : usual, needed), idle ? 0 : bytesPerSecond);
         metrics.pushRate.set((double) bytesPerSecond);
-        children.announce(share.manifest);
         if (idle) {
             sendDue();
         }
     }
 
-    void close() {
-        queue.forEach(job -> job.share.file.release());
-        queue.clear();
+    /** Follows the last {@link #push} of its block, and overtakes those that wait. */
+    void announce(Message.Announce announcement) {
+        children.announce(announcement);
+        Queue<Ready> waiting = unannounced.remove(announcement.block());
+        Queue<Ready> repeated = waiting == null ? null : announced.put(announcement.block(), waiting);
+        if (repeated != null) {
+            repeated.forEach(ready -> queuedBytes -= ready.length());
+        }
     }
 
     private void sendDue() {
-        while (!queue.isEmpty()) {
+        while (queuedBytes > 0) {
             long nowNanos = System.nanoTime();
             if (credit.balanceNanos(nowNanos) < 0) {
                 loop.after(-credit.balanceNanos(nowNanos), this::sendDue);
                 return;
             }
-            Share share = queue.element().share;
-            int chunk = nextChunk++;
-            int length = share.file.length(chunk);
-            credit.spend(send(queue.element(), chunk) * 1_000_000_000L / bytesPerSecond, nowNanos);
-            queuedBytes -= length;
-            if (nextChunk == share.manifest.count()) {
-                nextChunk = 0;
-                queue.remove().share.file.release();
-            }
+            Ready next = takeFirst(announced.isEmpty() ? unannounced : announced);
+            children.push(next.push());
+            queuedBytes -= next.length();
+            int sent = next.push().bytes().readableBytes();
+            int cost = sent + (next.length() - sent) / COPIED_BYTES_PER_SENT_BYTE;
+            credit.spend(cost * 1_000_000_000L / bytesPerSecond, nowNanos);
         }
     }
 
-    /** Returns what the chunk costs a replica, as a number of bytes sent whole. */
-    private int send(Job job, int chunk) {
-        Share share = job.share;
-        int length = share.file.length(chunk);
-        byte[] delta = job.deltas.find(chunk).orElse(null);
-        if (delta == null) {
-            children.push(share.digest, chunk, Delivery.PUSHED, length, () -> share.file.region(chunk));
-            return length;
+    private static Ready takeFirst(SequencedMap<Hash, Queue<Ready>> blocks) {
+        Queue<Ready> chunks = blocks.sequencedValues().getFirst();
+        Ready first = chunks.remove();
+        if (chunks.isEmpty()) {
+            blocks.pollFirstEntry();
         }
-        children.push(share.digest, chunk, Delivery.DELTA, delta.length, () -> Unpooled.wrappedBuffer(delta));
-        return delta.length + (length - delta.length) / COPIED_BYTES_PER_SENT_BYTE;
+        return first;
     }
 }

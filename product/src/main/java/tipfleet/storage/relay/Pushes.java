@@ -1,16 +1,18 @@
 package tipfleet.storage.relay;
 
-import io.netty.buffer.ByteBuf;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ChunkDigests;
 
@@ -18,12 +20,12 @@ import tipfleet.storage.blockfile.ChunkDigests;
  * The blocks that are coming down the trees. Their chunks are forwarded from memory, so a replica whose disk is slow or
  * full delays nobody else.
  *
- * <p>The feed pushes a block while it syncs and registers it. So chunks come before the importer knows the block, and
+ * <p>The feed pushes a block while it is still being posted. So most chunks come before the importer knows the block, and
  * wait in memory until it asks.
  */
 final class Pushes {
-    /** A block that nobody has asked for by then was refused, or is not wanted yet. */
-    private static final Duration LIFETIME = Duration.ofSeconds(3);
+    /** A block that nobody has asked for this long after its last chunk was refused, or is not wanted yet. */
+    private static final long LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final long MAX_HELD_BYTES = 64_000_000;
     private static final int MAX_PUSHES = 4_096;
@@ -31,127 +33,144 @@ final class Pushes {
     /** An announcement leaves the feed before the registration does, but has up to six hops to go. */
     private static final long ANNOUNCEMENT_GRACE_NANOS = Duration.ofMillis(50).toNanos();
 
-    private static final class Push {
-        final ChunkDigests manifest;
-        final PushProgress progress;
-        final BitSet forwarded = new BitSet();
-        final Map<Integer, ByteBuf> held = new TreeMap<>();
+    /** A post that was refused may be followed by another with the same block hash, so the digest counts too. */
+    private record Seen(int chunk, Hash digest) {}
 
-        Push(ChunkDigests manifest) {
-            this.manifest = manifest;
-            progress = new PushProgress(manifest.count());
-        }
+    private record Announced(Hash root, ChunkDigests manifest, PushProgress progress) {}
+
+    private static final class Incoming {
+        final Set<Seen> forwarded = new HashSet<>();
+        final Set<Hash> announcements = new HashSet<>();
+        final Map<Integer, Message.Push> held = new TreeMap<>();
+        int highestChunk;
+        long heardNanos = System.nanoTime();
+
+        @Nullable
+        Announced announced;
     }
 
     private final Loop loop;
     private final Children children;
-    private final Map<Hash, Push> pushes = new HashMap<>();
-    private final SequencedSet<Push> unfinished = new LinkedHashSet<>();
+    private final Map<Hash, Incoming> blocks = new HashMap<>();
+    private final SequencedSet<Incoming> inOrderOfAnnouncement = new LinkedHashSet<>();
     private long heldBytes;
-    private long heardNanos = System.nanoTime();
 
     Pushes(Loop loop, Children children) {
         this.loop = loop;
         this.children = children;
     }
 
-    /** Each parent announces a block before its first chunk. This passes on the first announcement, and so does too. */
-    void announced(Hash digest, ChunkDigests manifest) {
-        if (pushes.size() < MAX_PUSHES && !pushes.containsKey(digest)) {
-            Push push = new Push(manifest);
-            pushes.put(digest, push);
-            unfinished.add(push);
-            heardNanos = System.nanoTime();
-            children.announce(manifest);
-            loop.after(LIFETIME.toNanos(), () -> expire(digest));
+    /** Each parent announces a block. This passes on the first announcement, and so does too. */
+    void announced(Message.Announce announcement) {
+        Incoming block = begin(announcement.block());
+        ChunkDigests manifest = announcement.chunks();
+        Hash root = manifest.root();
+        if (block != null && block.announcements.add(root)) {
+            block.heardNanos = System.nanoTime();
+            block.announced = new Announced(root, manifest, new PushProgress(manifest.count()));
+            block.announced.progress().passed(block.highestChunk, block.heardNanos);
+            inOrderOfAnnouncement.addLast(block);
+            children.announce(announcement);
         }
     }
 
+    /** The digests that were last announced for the block. */
     @Nullable
-    ChunkDigests manifest(Hash digest) {
-        Push push = pushes.get(digest);
-        return push == null ? null : push.manifest;
+    ChunkDigests manifest(Hash hash) {
+        Incoming block = blocks.get(hash);
+        return block == null || block.announced == null ? null : block.announced.manifest();
     }
 
-    /** Whether the chunk belongs to an announced block, and has not been through here yet. */
-    boolean awaits(Hash digest, int chunk) {
-        Push push = pushes.get(digest);
-        return push != null && !push.forwarded.get(chunk);
+    /** Whether the chunk has been through here. */
+    boolean hasSeen(Message.Push chunk) {
+        Incoming block = blocks.get(chunk.block());
+        return block != null && block.forwarded.contains(new Seen(chunk.chunk(), chunk.digest()));
     }
 
-    /** Passes on a verified chunk, or a delta, that it {@link #awaits}. One that the mesh supplied mends the whole tree below. */
-    void forward(Message.ChunkIn chunk) {
-        Push push = pushes.get(chunk.digest());
-        if (push == null) {
+    /** Passes on a verified chunk, or a delta, that has come down a tree. */
+    void forward(Message.Push chunk) {
+        Incoming block = begin(chunk.block());
+        if (block == null) {
             return;
         }
-        push.forwarded.set(chunk.chunk());
-        Delivery onward = chunk.delivery() == Delivery.DELTA ? Delivery.DELTA : Delivery.PUSHED;
-        children.push(
-                chunk.digest(), chunk.chunk(), onward, chunk.bytes().readableBytes(), chunk.bytes()::retainedDuplicate);
-        if (chunk.delivery() != Delivery.REQUESTED) {
-            heardNanos = System.nanoTime();
-            push.progress.passed(chunk.chunk(), heardNanos);
-            // The feed sends blocks in the order of their announcements, so all of each earlier one is due too.
-            while (unfinished.contains(push) && unfinished.getFirst() != push) {
-                unfinished.removeFirst().progress.passed(Integer.MAX_VALUE, heardNanos);
-            }
+        mend(chunk);
+        block.heardNanos = System.nanoTime();
+        block.highestChunk = Math.max(block.highestChunk, chunk.chunk());
+        if (block.announced != null) {
+            block.announced.progress().passed(chunk.chunk(), block.heardNanos);
+            // The feed sends blocks in the order of their announcements, so later ones are waiting their turn.
+            inOrderOfAnnouncement.reversed().stream()
+                    .takeWhile(later -> later != block)
+                    .forEach(later -> later.heardNanos = block.heardNanos);
         }
     }
 
-    /** Keeps a chunk for a download that has not begun, if there is room. */
-    void hold(Message.ChunkIn chunk) {
-        Push push = pushes.get(chunk.digest());
-        if (push != null && heldBytes < MAX_HELD_BYTES) {
+    /** Passes on a verified chunk that the mesh supplied, which mends the whole tree below. */
+    void mend(Message.Push chunk) {
+        Incoming block = blocks.get(chunk.block());
+        if (block != null && block.forwarded.add(new Seen(chunk.chunk(), chunk.digest()))) {
+            children.push(chunk);
+        }
+    }
+
+    /** Keeps a verified chunk for a download that has not begun, if there is room. */
+    void hold(Message.Push chunk) {
+        Incoming block = blocks.get(chunk.block());
+        if (block != null && heldBytes < MAX_HELD_BYTES) {
             heldBytes += chunk.bytes().readableBytes();
-            push.held.put(chunk.chunk(), chunk.bytes().retain());
+            Optional.ofNullable(block.held.put(chunk.chunk(), chunk.retained())).ifPresent(this::free);
         }
     }
 
     /** Hands over the chunks that were held, in order, and frees each afterwards. */
-    void drain(Hash digest, ObjIntConsumer<ByteBuf> taker) {
-        Push push = pushes.get(digest);
-        if (push != null) {
-            push.held.forEach((chunk, bytes) -> {
-                heldBytes -= bytes.readableBytes();
-                taker.accept(bytes, chunk);
-                bytes.release();
-            });
-            push.held.clear();
+    void drain(Hash hash, Consumer<Message.Push> taker) {
+        Incoming block = blocks.get(hash);
+        if (block != null) {
+            block.held.values().forEach(taker.andThen(this::free));
+            block.held.clear();
         }
     }
 
     /** The chunks below this number are not to be expected from the trees any more. */
-    int overdueBelow(Hash digest, long wantedSinceNanos, long nowNanos) {
-        Push push = pushes.get(digest);
-        if (push == null) {
+    int overdueBelow(BlockInfo wanted, long wantedSinceNanos, long nowNanos) {
+        Incoming block = blocks.get(wanted.hash());
+        if (block == null || block.announced == null || !block.announced.root().equals(wanted.digest())) {
             return nowNanos - wantedSinceNanos > ANNOUNCEMENT_GRACE_NANOS ? Integer.MAX_VALUE : 0;
         }
-        return isSilent(nowNanos) ? Integer.MAX_VALUE : push.progress.overdueBelow(nowNanos);
+        boolean silent = nowNanos - block.heardNanos > PushProgress.GRACE_NANOS;
+        return silent ? Integer.MAX_VALUE : block.announced.progress().overdueBelow(nowNanos);
     }
 
     void close() {
-        List.copyOf(pushes.keySet()).forEach(this::forget);
+        List.copyOf(blocks.keySet()).forEach(this::forget);
     }
 
-    /** Over slow links a block may still be on its way. */
-    private void expire(Hash digest) {
-        Push push = pushes.get(digest);
-        if (push != null
-                && push.progress.overdueBelow(System.nanoTime()) < push.manifest.count() - 1
-                && !isSilent(System.nanoTime())) {
-            loop.after(LIFETIME.toNanos(), () -> expire(digest));
+    /** Null if too many are under way. */
+    private @Nullable Incoming begin(Hash hash) {
+        if (blocks.size() < MAX_PUSHES && !blocks.containsKey(hash)) {
+            blocks.put(hash, new Incoming());
+            loop.after(LIFETIME_NANOS, () -> expire(hash));
+        }
+        return blocks.get(hash);
+    }
+
+    private void expire(Hash hash) {
+        Incoming block = blocks.get(hash);
+        long leftNanos = block == null ? 0 : block.heardNanos + LIFETIME_NANOS - System.nanoTime();
+        if (leftNanos > 0) {
+            loop.after(leftNanos, () -> expire(hash));
         } else {
-            forget(digest);
+            forget(hash);
         }
     }
 
-    private boolean isSilent(long nowNanos) {
-        return nowNanos - heardNanos > PushProgress.GRACE_NANOS;
+    private void forget(Hash hash) {
+        drain(hash, _ -> {});
+        inOrderOfAnnouncement.remove(blocks.remove(hash));
     }
 
-    private void forget(Hash digest) {
-        drain(digest, (_, _) -> {});
-        unfinished.remove(pushes.remove(digest));
+    private void free(Message.Push chunk) {
+        heldBytes -= chunk.bytes().readableBytes();
+        chunk.bytes().release();
     }
 }

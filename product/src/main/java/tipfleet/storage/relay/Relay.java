@@ -1,13 +1,18 @@
 package tipfleet.storage.relay;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Listener;
 import tipfleet.runtime.net.Network;
 import tipfleet.storage.blockfile.ChunkDigests;
@@ -72,16 +77,28 @@ public final class Relay implements AutoCloseable {
         return fetch(block, staging, Urgency.CATCH_UP);
     }
 
-    /** Pushes a new block down the trees. The caller vouches for the file and its digests, and may rename the file. */
-    public void push(BlockInfo block, ChunkDigests manifest, Path file, Deltas deltas) throws IOException {
+    /** Pushes a chunk of a new block down the trees, in any order. The bytes must not change afterwards. */
+    public void push(Hash block, int chunk, Hash digest, ByteBuffer bytes, Deltas deltas) {
+        Optional<byte[]> delta = deltas.of(chunk, bytes);
+        ByteBuf sent = delta.map(Unpooled::wrappedBuffer).orElseGet(() -> Unpooled.wrappedBuffer(bytes));
+        Message.Push push = new Message.Push(block, chunk, digest, delta.isPresent(), sent);
+        int length = bytes.remaining();
+        loop.execute(() -> pusher.push(push, length));
+    }
+
+    /**
+     * Says that every chunk has been pushed, and offers the file to those that miss any. The caller vouches for the file and
+     * its digests, and may rename the file.
+     */
+    public void announce(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
         Share share = ShareOpener.openWhole(block.hash(), manifest, file);
         loop.execute(() -> {
-            pusher.push(share, deltas);
+            pusher.announce(new Message.Announce(block.hash(), manifest));
             offer(share);
         });
     }
 
-    /** Like {@link #push}, for a block that most replicas have, or do not want yet. It goes only to those that ask. */
+    /** Offers a block that is not pushed: one that most replicas have, or do not want yet. It goes only to those that ask. */
     public void seed(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
         Share share = ShareOpener.openWhole(block.hash(), manifest, file);
         share.offers.startRationing();
@@ -98,7 +115,6 @@ public final class Relay implements AutoCloseable {
     public void close() {
         loop.execute(() -> {
             downloads.close();
-            pusher.close();
             uploads.close();
         });
         listener.close();

@@ -213,8 +213,7 @@ final class Uploads implements Connection.Handler {
         int bytes = share.file.length(request.chunk());
         throttle.charge(bytes, Headroom.spareBytesPerSecond(), System.nanoTime());
         metrics.sentBytes.inc(bytes);
-        sink.send(new Message.ChunkOut(
-                share.digest, request.chunk(), share.file.region(request.chunk()), Delivery.REQUESTED));
+        sink.send(new Message.ChunkOut(share.digest, request.chunk(), share.file.region(request.chunk())));
         share.offers.requested(sink);
         share.offers.announceTo(sink, chunks -> sink.send(new Message.Have(share.digest, chunks)));
         announceSoon.run();

@@ -90,9 +90,10 @@ class BlockFileTest {
         Block changed = new Block(5, block.hash(), PARENT, block.time(), block.transactions(), List.of(), Bytes.EMPTY);
 
         for (EncodedBlock known : List.of(EncodedBlock.of(block), EncodedBlock.inFormat1(block))) {
-            assertThat(EncodedBlock.matching(block, known.info()).map(EncodedBlock::bytes))
+            assertThat(EncodedBlock.of(block).orInFormatOf(known.info(), block).map(EncodedBlock::bytes))
                     .contains(known.bytes());
-            assertThat(EncodedBlock.matching(changed, known.info())).isEmpty();
+            assertThat(EncodedBlock.of(changed).orInFormatOf(known.info(), changed))
+                    .isEmpty();
         }
     }
 

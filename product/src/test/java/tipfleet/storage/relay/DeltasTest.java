@@ -27,7 +27,7 @@ class DeltasTest implements RelayStorage {
     private final byte[] base = new byte[4 * CHUNK_BYTES];
     private final byte[] file = new byte[3 * CHUNK_BYTES + 1000];
     private Optional<Path> stored;
-    private Deltas deltas;
+    private final Deltas deltas = new Deltas();
 
     @BeforeEach
     void repeatMostOfTheFirstThreeChunks(@TempDir Path directory) throws IOException {
@@ -42,30 +42,30 @@ class DeltasTest implements RelayStorage {
             System.arraycopy(base, repeats.getLast().atInBase(), file, at, length);
             at += length;
         }
-        deltas = Deltas.of(ByteBuffer.wrap(file), repeats);
+        repeats.forEach(deltas::add);
     }
 
     @Test
     void aDeltaIsShortAndGivesItsChunk() {
         for (int chunk = 0; chunk < 3; chunk++) {
-            byte[] delta = deltas.find(chunk).orElseThrow();
+            byte[] delta = delta(chunk).orElseThrow();
             assertThat(delta).hasSizeLessThan(CHUNK_BYTES / 10);
             assertThat(expand(delta))
                     .hasValue(Arrays.copyOfRange(file, chunk * CHUNK_BYTES, (chunk + 1) * CHUNK_BYTES));
         }
-        assertThat(deltas.find(3)).isEmpty();
+        assertThat(delta(3)).isEmpty();
     }
 
     @Test
     void withoutItsBaseItGivesNothing() {
         stored = Optional.empty();
 
-        assertThat(expand(deltas.find(0).orElseThrow())).isEmpty();
+        assertThat(expand(delta(0).orElseThrow())).isEmpty();
     }
 
     @Test
     void aDamagedDeltaGivesSomeBytesOrNoneAndNeverThrows() {
-        byte[] sound = deltas.find(2).orElseThrow();
+        byte[] sound = delta(2).orElseThrow();
         int refused = 0;
         for (int trial = 0; trial < 2_000; trial++) {
             byte[] damaged = Arrays.copyOf(sound, trial % 2 == 0 ? sound.length : random.nextInt(1, sound.length));
@@ -83,6 +83,11 @@ class DeltasTest implements RelayStorage {
     @Override
     public void damaged(Hash block) {
         throw new AssertionError("a delta says nothing about its base");
+    }
+
+    private Optional<byte[]> delta(int chunk) {
+        int start = chunk * CHUNK_BYTES;
+        return deltas.of(chunk, ByteBuffer.wrap(file).slice(start, Math.min(CHUNK_BYTES, file.length - start)));
     }
 
     private Optional<byte[]> expand(byte[] delta) {

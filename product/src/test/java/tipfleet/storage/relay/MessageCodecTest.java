@@ -64,7 +64,7 @@ class MessageCodecTest {
 
     @Property(seed = "2", tries = 3000)
     void anyFrameIsOneMessageOrCorruptAndLeaksNothing(
-            @ForAll @IntRange(min = -1, max = 12) int type, @ForAll @Size(max = 70) byte[] body) {
+            @ForAll @IntRange(min = -1, max = 12) int type, @ForAll @Size(max = 90) byte[] body) {
         ByteBuf frame = MessageEncoder.seal(
                 Unpooled.buffer()
                         .writeZero(MessageDecoder.HEADER_BYTES)
@@ -80,7 +80,7 @@ class MessageCodecTest {
         } else {
             assertThat(failure).isInstanceOf(CorruptedFrameException.class);
         }
-        if (receiver.readInbound() instanceof Message.ChunkIn chunk) {
+        if (receiver.readInbound() instanceof Message.Received chunk) {
             chunk.bytes().release();
         }
         assertThat(frame.refCnt()).isZero();

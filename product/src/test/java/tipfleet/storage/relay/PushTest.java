@@ -6,22 +6,23 @@ import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.mesh.SpreadTrees;
+import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.relay.TestFleet.Node;
 import tipfleet.storage.relay.TestFleet.TestBlock;
 
@@ -68,6 +69,33 @@ class PushTest {
     }
 
     @Test
+    void chunksSpreadBeforeTheirFileIsCompleteAndNeedNotComeAgain() throws IOException {
+        List<Node> replicas = plantTrees(9, false);
+
+        IntStream.range(2, 15).forEach(chunk -> feed.pushChunk(BLOCK, chunk, new Deltas()));
+
+        await().atMost(EVENTUALLY).until(() -> replicas.getLast().metric("received_bytes") == 13 * CHUNK_BYTES);
+        IntStream.of(0, 1, 15, 16, 17, 18, 19, 20).forEach(chunk -> feed.pushChunk(BLOCK, chunk, new Deltas()));
+        feed.store(BLOCK);
+        feed.relay.announce(BLOCK.info(), BLOCK.manifest(), feed.path(BLOCK));
+        assertAllGet(replicas);
+    }
+
+    @Test
+    void whatARefusedPostPushedUnderTheSameHashIsNeverStoredAndHoldsNothingUp() throws IOException {
+        List<Node> replicas = plantTrees(5, false);
+        TestBlock other = TestBlock.of(2, 30 * CHUNK_BYTES);
+        BlockInfo sameHash = new BlockInfo(
+                BLOCK.info().header(), other.info().sizeBytes(), other.info().digest());
+        feed.push(new TestBlock(sameHash, other.content(), other.manifest()));
+        await().atMost(EVENTUALLY).until(() -> replicas.getLast().metric("received_bytes") == 30 * CHUNK_BYTES);
+
+        feed.push(BLOCK);
+
+        assertAllGet(replicas);
+    }
+
+    @Test
     void theMeshSuppliesTheStripeOfARootThatIsPaused() throws IOException {
         List<Node> replicas = plantTrees(9, true);
         CompletableFuture<Void> resumed = new CompletableFuture<>();
@@ -93,11 +121,10 @@ class PushTest {
             node.store(base);
         }
         feed.store(BLOCK);
-        List<Repeat> whole =
-                List.of(new Repeat(0, BLOCK.bytes().length, base.info().hash(), 0));
+        Deltas whole = new Deltas();
+        whole.add(new Repeat(0, BLOCK.bytes().length, base.info().hash(), 0));
 
-        feed.relay.push(
-                BLOCK.info(), BLOCK.manifest(), feed.path(BLOCK), Deltas.of(ByteBuffer.wrap(BLOCK.bytes()), whole));
+        feed.pushStored(BLOCK, whole);
 
         assertAllGet(replicas);
         await().atMost(EVENTUALLY).until(() -> replicas.getLast().metric("saved_bytes") > 19 * CHUNK_BYTES);
@@ -117,21 +144,23 @@ class PushTest {
     void aCorruptChunkIsNeitherStoredNorForwarded() throws IOException {
         Node replica = fleet.node("replica");
         Node child = fleet.node("child");
-        List<Message> heard = new CopyOnWriteArrayList<>();
         Peer parent = fleet.scriptedSource((sink, message) -> {
-            heard.add(message);
             if (message.equals(new Message.Subscribe(EVERY_STRIPE, new StallCount(0, 2)))) {
-                sink.send(new Message.Announce(BLOCK.manifest()));
-                sink.send(new Message.ChunkOut(
-                        BLOCK.info().digest(), 3, Unpooled.wrappedBuffer(new byte[CHUNK_BYTES]), Delivery.PUSHED));
+                Hash block = BLOCK.info().hash();
+                sink.send(new Message.Announce(block, BLOCK.manifest()));
+                sink.send(new Message.Push(
+                        block,
+                        3,
+                        ChunkDigests.ofChunk(BLOCK.chunk(3)),
+                        false,
+                        Unpooled.wrappedBuffer(new byte[CHUNK_BYTES])));
             }
         });
         child.relay.sources(Sources.NONE.withParents(List.of(new Sources.Parent(replica.peer, EVERY_STRIPE))));
         replica.relay.sources(new Sources(List.of(feed.peer), List.of())
                 .withParents(List.of(new Sources.Parent(parent, EVERY_STRIPE))));
 
-        await().atMost(EVENTUALLY)
-                .until(() -> heard.contains(new Message.Corrupt(BLOCK.info().digest(), 3)));
+        await().atMost(EVENTUALLY).until(() -> replica.metric("corrupt_chunks") == 1);
         assertThat(replica.metric("sent_bytes")).isZero();
         feed.seed(BLOCK);
 

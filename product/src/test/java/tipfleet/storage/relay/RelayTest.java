@@ -270,7 +270,7 @@ class RelayTest {
             } else if (message instanceof Message.Request request) {
                 int at = request.chunk() * CHUNK_BYTES;
                 var region = new DefaultFileRegion(file.toFile(), at, Math.min(CHUNK_BYTES, content.length - at));
-                sink.send(new Message.ChunkOut(request.digest(), request.chunk(), region, Delivery.REQUESTED));
+                sink.send(new Message.ChunkOut(request.digest(), request.chunk(), region));
             }
         };
     }

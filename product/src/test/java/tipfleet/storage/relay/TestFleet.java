@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
@@ -37,6 +38,11 @@ final class TestFleet implements AutoCloseable {
     record TestBlock(BlockInfo info, Bytes content, ChunkDigests manifest) {
         byte[] bytes() {
             return content.array();
+        }
+
+        ByteBuffer chunk(int index) {
+            int start = index * ChunkDigests.CHUNK_BYTES;
+            return ByteBuffer.wrap(bytes()).slice(start, Math.min(ChunkDigests.CHUNK_BYTES, bytes().length - start));
         }
 
         static TestBlock of(long seed, int sizeBytes) {
@@ -143,7 +149,17 @@ final class TestFleet implements AutoCloseable {
 
         void push(TestBlock block) throws IOException {
             store(block);
-            relay.push(block.info, block.manifest, path(block), Deltas.NONE);
+            pushStored(block, new Deltas());
+        }
+
+        void pushStored(TestBlock block, Deltas deltas) throws IOException {
+            IntStream.range(0, block.manifest.count()).forEach(chunk -> pushChunk(block, chunk, deltas));
+            relay.announce(block.info, block.manifest, path(block));
+        }
+
+        void pushChunk(TestBlock block, int chunk, Deltas deltas) {
+            ByteBuffer bytes = block.chunk(chunk);
+            relay.push(block.info.hash(), chunk, ChunkDigests.ofChunk(bytes), bytes, deltas);
         }
 
         CompletableFuture<Void> fetch(TestBlock block) {

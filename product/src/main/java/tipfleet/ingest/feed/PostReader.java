@@ -1,0 +1,133 @@
+package tipfleet.ingest.feed;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import tipfleet.ingest.publish.BranchBody;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Transaction;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.storage.blockfile.BinaryBlock;
+import tipfleet.storage.blockfile.BinaryBlockReader;
+import tipfleet.storage.blockfile.BlockEncoder;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.relay.Relay;
+
+/**
+ * Turns a post's body into block files, and pushes each chunk to the replicas as soon as it exists. A binary block begins
+ * with its header, so it spreads while it is still arriving.
+ */
+final class PostReader {
+    /** @param earlierUses the digests of the files that have had this block's hash, if the chain may have forgotten any */
+    record Posted(Block block, EncodedBlock file, boolean pushed, CompletableFuture<List<Hash>> earlierUses) {}
+
+    /** Gives the whole block, and may add its transactions to the encoder on the way. */
+    private interface Arrival {
+        Block await(BlockEncoder encoder) throws IOException;
+    }
+
+    private final Registrar registrar;
+    private final OldBlocks oldBlocks;
+    private final Spool spool;
+    private final Relay relay;
+
+    PostReader(Registrar registrar, OldBlocks oldBlocks, Spool spool, Relay relay) {
+        this.registrar = registrar;
+        this.oldBlocks = oldBlocks;
+        this.spool = spool;
+        this.relay = relay;
+    }
+
+    /**
+     * Returns a line of blocks, parents first.
+     *
+     * @param declaredBytes the body's Content-Length, or 0
+     */
+    List<Posted> read(BodyForm form, InputStream body, long declaredBytes) throws IOException, InterruptedException {
+        return switch (form) {
+            case JSON -> List.of(encode(BlockJson.read(body)));
+            case BINARY -> List.of(readBinary(new BinaryBlockReader(body), declaredBytes));
+            case BRANCH -> InParallel.map(BranchBody.read(body), block -> encode(canonical(block)));
+        };
+    }
+
+    /** The encoder sets memory aside by the header's count, so it starts early only if the body can hold that many. */
+    private Posted readBinary(BinaryBlockReader reader, long declaredBytes) throws IOException {
+        int count = reader.header().transactionCount();
+        if (count < 0 || count > declaredBytes / BinaryBlockReader.SMALLEST_TRANSACTION_BYTES) {
+            return encode(canonical(reader.read((_, transaction) -> transaction)));
+        }
+        return encode(reader.header(), declaredBytes, encoder -> {
+            Block block = reader.read((index, sent) -> {
+                Transaction transaction = canonical(index, sent);
+                encoder.add(transaction);
+                return transaction;
+            });
+            return canonical(block, block.transactions());
+        });
+    }
+
+    private Posted encode(Block block) throws IOException {
+        return encode(block.header(), BinaryBlock.size(block), _ -> block);
+    }
+
+    private Posted encode(BlockHeader header, long binaryBytes, Arrival arrival) throws IOException {
+        Chain chain = registrar.lastKnown();
+        boolean remembered = registrar.current() != null
+                && (chain.known(header.hash()) != null
+                        || chain.settledCount() == chain.recentSettled().size());
+        CompletableFuture<List<Hash>> earlierUses =
+                remembered ? CompletableFuture.completedFuture(List.of()) : oldBlocks.earlierUses(header.hash());
+        try (BlockPush push = new BlockPush(header, binaryBytes, chain, spool, relay)) {
+            BlockEncoder encoder = new BlockEncoder(header, binaryBytes, push);
+            Block block = arrival.await(encoder);
+            return new Posted(block, encoder.finish(block), push.isPushed(), earlierUses);
+        }
+    }
+
+    private static Block canonical(Block block) {
+        List<Transaction> sent = block.transactions();
+        return canonical(
+                block,
+                IntStream.range(0, sent.size())
+                        .mapToObj(index -> canonical(index, sent.get(index)))
+                        .toList());
+    }
+
+    private static Block canonical(Block block, List<Transaction> transactions) {
+        Bytes ethereum = block.ethereum().isEmpty() ? Bytes.EMPTY : canonical(block.ethereum(), "ethereum");
+        return new Block(
+                block.height(), block.hash(), block.parent(), block.time(), transactions, block.accounts(), ethereum);
+    }
+
+    private static Transaction canonical(int index, Transaction t) {
+        return t.ethereum().isEmpty()
+                ? t
+                : new Transaction(
+                        t.hash(),
+                        t.from(),
+                        t.to(),
+                        t.value(),
+                        t.fee(),
+                        t.nonce(),
+                        t.succeeded(),
+                        t.data(),
+                        canonical(t.ethereum(), "transactions[" + index + "].ethereum"),
+                        t.transfers());
+    }
+
+    private static Bytes canonical(Bytes member, String field) {
+        try {
+            return BlockJson.canonical(member.array());
+        } catch (IllegalArgumentException e) {
+            throw ApiException.badRequest(field + ": " + e.getMessage());
+        }
+    }
+}
