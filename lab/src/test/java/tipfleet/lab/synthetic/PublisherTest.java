@@ -161,6 +161,9 @@ class PublisherTest {
             }
             missing.remove(block.hash());
             if (!blocks.contains(block)) {
+                if (!blocks.isEmpty() && blocks.stream().map(Block::hash).noneMatch(block.parent()::equals)) {
+                    throw new IOException("the parent is unknown");
+                }
                 if (placement.after() != null
                         && !placement.after().equals(heads.getLast().hash())) {
                     throw new IOException("the head has moved");

@@ -5,10 +5,14 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
@@ -17,6 +21,10 @@ import tipfleet.storage.blockjson.MalformedBlockException;
 
 /** {@code POST /v1/blocks}. */
 final class PublishRoute implements ApiServer.Handler {
+    /** A branch's posts may overlap. So a block waits this long for an unknown parent, if another post may be bringing it. */
+    private static final Duration PARENT_WAIT = Duration.ofSeconds(1);
+
+    private final AtomicInteger postsUnderWay = new AtomicInteger();
     private final BodyBudget budget;
     private final PostReader reader;
     private final Intake intake;
@@ -68,11 +76,27 @@ final class PublishRoute implements ApiServer.Handler {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         long declaredBytes = length == null ? 0 : Long.parseLong(length);
+        postsUnderWay.incrementAndGet();
         try (InputStream body = budget.admit(call.body(), declaredBytes, form.weight)) {
-            return intake.accept(reader.read(form, body, declaredBytes), placement);
+            List<PostReader.Posted> line = reader.read(form, body, declaredBytes);
+            if (postsUnderWay.get() > 1) {
+                awaitParent(line.getFirst().block());
+            }
+            return intake.accept(line, placement);
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));
+        } finally {
+            postsUnderWay.decrementAndGet();
         }
+    }
+
+    private void awaitParent(Block block) throws InterruptedException {
+        registrar.await(PARENT_WAIT, chain -> {
+            boolean mayCome = chain.known(block.parent()) == null
+                    && chain.known(block.hash()) == null
+                    && block.height() - 1 > ChainViews.finalHeight(chain);
+            return mayCome ? null : chain;
+        });
     }
 
     private Receipt awaitTip(Receipt accepted) throws InterruptedException {
