@@ -200,6 +200,11 @@ public final class Replica implements AutoCloseable {
 
     private record StoredFiles(BlockStore store) implements RelayStorage {
         @Override
+        public Optional<DraftRoom> draftRoom() throws IOException {
+            return Optional.of(store.draftRoom());
+        }
+
+        @Override
         public Optional<Path> find(Hash block) {
             return store.has(block) ? Optional.of(store.path(block)) : Optional.empty();
         }

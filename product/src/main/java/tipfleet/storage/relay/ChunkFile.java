@@ -19,13 +19,22 @@ final class ChunkFile extends AbstractReferenceCounted {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkFile.class);
 
     private final FileChannel channel;
-    private final long sizeBytes;
+    private volatile long sizeBytes;
     private volatile boolean damaged;
 
     /** @param sizeBytes the size of the whole file, which it may not have reached yet */
     ChunkFile(FileChannel channel, long sizeBytes) {
         this.channel = channel;
         this.sizeBytes = sizeBytes;
+    }
+
+    /** For a file that was begun before its size was known. */
+    void setSize(long bytes) {
+        sizeBytes = bytes;
+    }
+
+    void cutToSize() throws IOException {
+        channel.truncate(sizeBytes);
     }
 
     FileRegion region(int chunk) {

@@ -2,8 +2,8 @@ package tipfleet.storage.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.io.IOException;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.ledger.Hash;
@@ -56,7 +56,11 @@ final class ChunkReceiver {
         if (download == null || download.share != null || download.result.isDone()) {
             return;
         }
-        uploads.share(download.begin(manifest));
+        Share share = download.begin(manifest);
+        uploads.share(share);
+        IntStream.range(0, manifest.count())
+                .filter(chunk -> !download.lacks(chunk))
+                .forEach(chunk -> gained(download, share, chunk));
         pushes.drain(download.block.hash(), chunk -> storeIfListed(download, chunk));
     }
 
@@ -74,7 +78,7 @@ final class ChunkReceiver {
             return false;
         }
         pushes.mend(new Message.Push(download.block.hash(), chunk.chunk(), digest, false, chunk.bytes()));
-        store(download, chunk.chunk(), chunk.bytes());
+        store(download, chunk.chunk(), digest, chunk.bytes());
         return true;
     }
 
@@ -127,23 +131,21 @@ final class ChunkReceiver {
 
     private void storeIfListed(Download download, Message.Push verified) {
         if (download.share != null && download.share.manifest.lists(verified.chunk(), verified.digest())) {
-            store(download, verified.chunk(), verified.bytes());
+            store(download, verified.chunk(), verified.digest(), verified.bytes());
         }
     }
 
-    private void store(Download download, int chunk, ByteBuf bytes) {
+    private void store(Download download, int chunk, Hash digest, ByteBuf bytes) {
         Share share = download.share;
-        if (share == null || download.result.isDone() || !download.lacks(chunk)) {
-            return;
+        if (share != null && download.write(chunk, digest, bytes.nioBuffer())) {
+            gained(download, share, chunk);
         }
-        try {
-            download.write(chunk, bytes.nioBuffer());
-            download.newsNanos = System.nanoTime();
-            liveChunkNanos = download.urgency == Urgency.LIVE ? download.newsNanos : liveChunkNanos;
-            scheduler.held(share.digest, chunk);
-            uploads.gained(share, chunk);
-        } catch (IOException e) {
-            download.result.completeExceptionally(e);
-        }
+    }
+
+    private void gained(Download download, Share share, int chunk) {
+        download.newsNanos = System.nanoTime();
+        liveChunkNanos = download.urgency == Urgency.LIVE ? download.newsNanos : liveChunkNanos;
+        scheduler.held(share.digest, chunk);
+        uploads.gained(share, chunk);
     }
 }

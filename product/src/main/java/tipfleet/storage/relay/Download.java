@@ -1,30 +1,21 @@
 package tipfleet.storage.relay;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ChunkDigests;
 
 /** One block file on its way into a staging file. Once it is made, the event loop owns it. */
 final class Download {
-    /** The disk works while the network does, so that the last sync has little left to write. */
-    private static final int CHUNKS_PER_SYNC = 16;
-
     final BlockInfo block;
     final Urgency urgency;
-    final CompletableFuture<Void> result = new CompletableFuture<>();
+    final CompletableFuture<Void> result;
     final Set<Connection> asked = new LinkedHashSet<>();
     final long startNanos = System.nanoTime();
     long newsNanos = startNanos;
@@ -33,19 +24,16 @@ final class Download {
     @Nullable
     Share share;
 
-    private final Loop loop;
-    private final Path path;
-    private final ChunkFile file;
+    private final IncomingFile file;
     private final BitSet missing = new BitSet();
-    private int unsyncedChunks;
-    private boolean syncing;
 
-    Download(BlockInfo block, Urgency urgency, Loop loop, Path staging) throws IOException {
+    /** @param file may have chunks already, which count once the manifest bears them out */
+    Download(BlockInfo block, Urgency urgency, IncomingFile file) {
         this.block = block;
         this.urgency = urgency;
-        this.loop = loop;
-        path = staging;
-        file = new ChunkFile(FileChannel.open(staging, CREATE, TRUNCATE_EXISTING, READ, WRITE), block.sizeBytes());
+        this.file = file;
+        result = file.result;
+        file.chunks.setSize(block.sizeBytes());
         missing.set(0, chunkCount());
     }
 
@@ -55,9 +43,12 @@ final class Download {
 
     /** Takes the verified manifest, and returns the share through which others get this file's chunks. */
     Share begin(ChunkDigests manifest) {
-        file.retain();
-        share = new Share(block.hash(), manifest, file);
+        file.chunks.retain();
+        share = new Share(block.hash(), manifest, file.chunks);
         share.pinned = true;
+        IntStream.range(0, chunkCount())
+                .filter(chunk -> file.has(chunk, manifest))
+                .forEach(this::gained);
         return share;
     }
 
@@ -69,55 +60,23 @@ final class Download {
         return !missing.isEmpty() && missing.nextSetBit(0) < limit;
     }
 
-    boolean isWhole() {
-        return missing.isEmpty();
-    }
-
-    /** Writes a verified chunk. After the last one, the result completes as soon as the file is synced. */
-    void write(int chunk, ByteBuffer bytes) throws IOException {
-        file.write(chunk, bytes);
-        missing.clear(chunk);
-        unsyncedChunks++;
-        syncIfDue();
+    /** Writes a verified chunk, if it can. After the last one, the result completes as soon as the file is synced. */
+    boolean write(int chunk, Hash digest, ByteBuffer bytes) {
+        boolean written = lacks(chunk) && file.write(chunk, digest, bytes);
+        if (written) {
+            gained(chunk);
+        }
+        return written;
     }
 
     void close() {
-        file.release();
+        file.chunks.release();
     }
 
-    /** One sync at a time, and any failure is final: the kernel reports a lost write only once. */
-    private void syncIfDue() {
-        if (syncing || result.isDone() || (unsyncedChunks < CHUNKS_PER_SYNC && !isWhole())) {
-            return;
-        }
-        if (unsyncedChunks == 0) {
-            finish();
-            return;
-        }
-        syncing = true;
-        unsyncedChunks = 0;
-        file.retain();
-        loop.offload(
-                () -> {
-                    try {
-                        file.sync();
-                        return file;
-                    } finally {
-                        file.release();
-                    }
-                },
-                synced -> {
-                    syncing = false;
-                    syncIfDue();
-                },
-                result::completeExceptionally);
-    }
-
-    private void finish() {
-        if (file.isDamaged()) {
-            result.completeExceptionally(new IOException(path + " changed after it was written"));
-        } else {
-            result.complete(null);
+    private void gained(int chunk) {
+        missing.clear(chunk);
+        if (missing.isEmpty()) {
+            file.finish();
         }
     }
 }

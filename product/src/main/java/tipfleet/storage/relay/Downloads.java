@@ -58,10 +58,11 @@ final class Downloads implements Connection.Handler {
             BiFunction<Endpoint, Consumer<Channel>, Dialer> dial,
             Uploads uploads,
             Children children,
+            EarlyChunks early,
             RelayStorage files,
             RelayMetrics metrics) {
         this.children = children;
-        pushes = new Pushes(loop, children);
+        pushes = new Pushes(loop, children, early);
         children.onChange(loop.coalesced(REPORT_GAP, this::subscribe));
         this.loop = loop;
         this.uploads = uploads;

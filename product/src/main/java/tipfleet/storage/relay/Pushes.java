@@ -6,10 +6,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -21,13 +19,12 @@ import tipfleet.storage.blockfile.ChunkDigests;
  * full delays nobody else.
  *
  * <p>The feed pushes a block while it is still being posted. So most chunks come before the importer knows the block, and
- * wait in memory until it asks.
+ * wait as {@link EarlyChunks} until it asks.
  */
 final class Pushes {
     /** A block that nobody has asked for this long after its last chunk was refused, or is not wanted yet. */
     private static final long LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
 
-    private static final long MAX_HELD_BYTES = 64_000_000;
     private static final int MAX_PUSHES = 4_096;
 
     /** An announcement leaves the feed before the registration does, but has up to six hops to go. */
@@ -41,7 +38,6 @@ final class Pushes {
     private static final class Incoming {
         final Set<Seen> forwarded = new HashSet<>();
         final Set<Hash> announcements = new HashSet<>();
-        final Map<Integer, Message.Push> held = new TreeMap<>();
         int highestChunk;
         long heardNanos = System.nanoTime();
 
@@ -51,11 +47,12 @@ final class Pushes {
 
     private final Loop loop;
     private final Children children;
+    private final EarlyChunks early;
     private final Map<Hash, Incoming> blocks = new HashMap<>();
     private final SequencedSet<Incoming> inOrderOfAnnouncement = new LinkedHashSet<>();
-    private long heldBytes;
 
-    Pushes(Loop loop, Children children) {
+    Pushes(Loop loop, Children children, EarlyChunks early) {
+        this.early = early;
         this.loop = loop;
         this.children = children;
     }
@@ -113,22 +110,16 @@ final class Pushes {
         }
     }
 
-    /** Keeps a verified chunk for a download that has not begun, if there is room. */
+    /** Keeps a verified chunk for a download that has not begun, for as long as its push is remembered. */
     void hold(Message.Push chunk) {
-        Incoming block = blocks.get(chunk.block());
-        if (block != null && heldBytes < MAX_HELD_BYTES) {
-            heldBytes += chunk.bytes().readableBytes();
-            Optional.ofNullable(block.held.put(chunk.chunk(), chunk.retained())).ifPresent(this::free);
+        if (blocks.containsKey(chunk.block())) {
+            early.hold(chunk);
         }
     }
 
-    /** Hands over the chunks that were held, in order, and frees each afterwards. */
+    /** See {@link EarlyChunks#drain}. */
     void drain(Hash hash, Consumer<Message.Push> taker) {
-        Incoming block = blocks.get(hash);
-        if (block != null) {
-            block.held.values().forEach(taker.andThen(this::free));
-            block.held.clear();
-        }
+        early.drain(hash, taker);
     }
 
     /** The chunks below this number are not to be expected from the trees any more. */
@@ -167,10 +158,5 @@ final class Pushes {
     private void forget(Hash hash) {
         drain(hash, _ -> {});
         inOrderOfAnnouncement.remove(blocks.remove(hash));
-    }
-
-    private void free(Message.Push chunk) {
-        heldBytes -= chunk.bytes().readableBytes();
-        chunk.bytes().release();
     }
 }

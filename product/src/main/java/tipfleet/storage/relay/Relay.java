@@ -23,6 +23,7 @@ public final class Relay implements AutoCloseable {
     private final Uploads uploads;
     private final Downloads downloads;
     private final Pusher pusher;
+    private final EarlyChunks early;
     private final Listener listener;
 
     private Relay(Network network, int port, EventLoop eventLoop, RelayStorage files, PrometheusRegistry registry) {
@@ -31,11 +32,13 @@ public final class Relay implements AutoCloseable {
         Children children = new Children(metrics);
         pusher = new Pusher(loop, children, metrics);
         uploads = new Uploads(loop, new ShareOpener(files), children, metrics);
+        early = new EarlyChunks(loop, files);
         downloads = new Downloads(
                 loop,
                 (to, setup) -> network.dialInTheClear(eventLoop, to, Connection.SERVICE, setup),
                 uploads,
                 children,
+                early,
                 files,
                 metrics);
         listener = network.listenInTheClear(eventLoop, port, Connection.SERVICE, uploads::accepted);
@@ -64,7 +67,7 @@ public final class Relay implements AutoCloseable {
      * Fetches a block that the tip may be waiting for, and passes its chunks on meanwhile. Earlier calls have priority.
      *
      * <p>The result completes, on the event loop, when {@code staging} is whole, verified and synced; its name is not
-     * synced. It never times out, and fails only if this node's disk does. It empties an existing file, and
+     * synced. It never times out, and fails only if this node's disk does. It replaces an existing file, and
      * cancelling it leaves the file. The caller's thread opens the file, so it is never created after a cancel.
      * A block may have one fetch at a time.
      */
@@ -128,7 +131,7 @@ public final class Relay implements AutoCloseable {
 
     private CompletableFuture<Void> fetch(BlockInfo block, Path staging, Urgency urgency) {
         try {
-            Download download = new Download(block, urgency, loop, staging);
+            Download download = new Download(block, urgency, early.openFile(block.hash(), staging));
             loop.execute(() -> downloads.start(download));
             return download.result;
         } catch (IOException e) {

@@ -24,6 +24,7 @@ import tipfleet.storage.history.HistoryCounters;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.history.PeerSearch;
 import tipfleet.storage.history.SharedHistory;
+import tipfleet.storage.relay.RelayStorage;
 import tipfleet.storage.run.Search;
 
 /**
@@ -139,6 +140,11 @@ public final class BlockStore implements AutoCloseable {
             evict();
             return staging.reserve(block);
         }
+    }
+
+    /** Room for a block that arrives before it is registered. */
+    public RelayStorage.DraftRoom draftRoom() throws IOException {
+        return staging.draft();
     }
 
     /** Deletes what there is of a download, and frees its room. */

@@ -52,6 +52,10 @@ final class Staging {
         return folder.staged(block);
     }
 
+    DraftFile draft() throws IOException {
+        return new DraftFile(folder.staging().resolve("draft-" + downloads.incrementAndGet()), budget.reserveBlock(0));
+    }
+
     void release(BlockInfo block) throws IOException {
         try {
             Files.deleteIfExists(folder.staged(block));

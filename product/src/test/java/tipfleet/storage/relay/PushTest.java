@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
@@ -79,6 +81,36 @@ class PushTest {
         feed.store(BLOCK);
         feed.relay.announce(BLOCK.info(), BLOCK.manifest(), feed.path(BLOCK));
         assertAllGet(replicas);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 21})
+    void earlyChunksGoToADraftWhileThereIsRoomAndTheDownloadTakesItOver(int chunksOfRoom) throws IOException {
+        Node replica = plantTrees(1, false).getFirst();
+        replica.roomForADraft = (long) chunksOfRoom * CHUNK_BYTES;
+
+        feed.push(BLOCK);
+
+        long draftBytes = Math.min(replica.roomForADraft, BLOCK.bytes().length);
+        await().atMost(EVENTUALLY)
+                .until(() ->
+                        replica.drafts.stream().anyMatch(draft -> draft.toFile().length() == draftBytes));
+        Path draft = replica.drafts.iterator().next();
+        assertAllGet(List.of(replica));
+        assertThat(draft).doesNotExist();
+        assertThat(replica.drafts).isEmpty();
+    }
+
+    @Test
+    void theDraftOfABlockThatNobodyAsksForIsDeleted() throws IOException {
+        Node replica = plantTrees(1, false).getFirst();
+
+        feed.push(BLOCK);
+
+        await().atMost(EVENTUALLY).until(() -> !replica.drafts.isEmpty());
+        Path draft = replica.drafts.iterator().next();
+        await().atMost(EVENTUALLY).until(replica.drafts::isEmpty);
+        assertThat(draft).doesNotExist();
     }
 
     @Test

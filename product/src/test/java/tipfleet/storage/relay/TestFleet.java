@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -117,6 +118,11 @@ final class TestFleet implements AutoCloseable {
         final Relay relay;
         final Peer peer;
         final EventLoopGroup loop = loop();
+
+        /** Those whose room has been asked for and not released. */
+        final Set<Path> drafts = ConcurrentHashMap.newKeySet();
+
+        volatile long roomForADraft = Long.MAX_VALUE;
         final Set<Hash> damaged = ConcurrentHashMap.newKeySet();
         private final Map<Hash, Path> stored = new ConcurrentHashMap<>();
         private final PrometheusRegistry metrics = new PrometheusRegistry();
@@ -173,6 +179,28 @@ final class TestFleet implements AutoCloseable {
                 case GaugeSnapshot gauge -> gauge.getDataPoints().getFirst().getValue();
                 default -> throw new IllegalArgumentException(name + " is not a number");
             };
+        }
+
+        @Override
+        public Optional<DraftRoom> draftRoom() {
+            Path path = directory.resolve(peer.id() + "-draft-" + UUID.randomUUID());
+            return Optional.of(new DraftRoom() {
+                @Override
+                public Path path() {
+                    return path;
+                }
+
+                @Override
+                public boolean growTo(long bytes) {
+                    drafts.add(path);
+                    return bytes <= roomForADraft;
+                }
+
+                @Override
+                public void release() {
+                    drafts.remove(path);
+                }
+            });
         }
 
         @Override
