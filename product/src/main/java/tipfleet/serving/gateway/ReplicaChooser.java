@@ -48,7 +48,7 @@ final class ReplicaChooser {
      */
     @Nullable
     ReplicaLink choose(Route route, long nowNanos, long lateNanos, boolean needed, Predicate<ReplicaLink> allowed) {
-        Share share = replicas.share(nowNanos);
+        FleetShare share = replicas.share(nowNanos);
         if (replicas.open().isEmpty()) {
             return null;
         }
@@ -109,7 +109,7 @@ final class ReplicaChooser {
 
     /** One attempt's search, from the best kind of replica to the worst. Each test includes the one after it. */
     private final class Choice {
-        private final Share share;
+        private final FleetShare share;
         private final long nowNanos;
         private final long lateNanos;
         private final boolean needed;
@@ -117,7 +117,7 @@ final class ReplicaChooser {
         private final int cell;
         private final double warmEnough = ThreadLocalRandom.current().nextDouble();
 
-        Choice(Share share, long nowNanos, long lateNanos, boolean needed, Predicate<ReplicaLink> allowed) {
+        Choice(FleetShare share, long nowNanos, long lateNanos, boolean needed, Predicate<ReplicaLink> allowed) {
             this.share = share;
             this.nowNanos = nowNanos;
             this.lateNanos = lateNanos;

@@ -37,7 +37,7 @@ final class ReplicaPool implements AutoCloseable {
     private final List<ReplicaLink> retiring = new ArrayList<>();
     private List<ReplicaLink> links = List.of();
     private List<Endpoint> linked = List.of();
-    private Share share = Share.NONE;
+    private FleetShare share = FleetShare.NONE;
 
     // As of the last check, and without the links that take no calls.
     private final List<ReplicaLink> open = new ArrayList<>();
@@ -55,7 +55,7 @@ final class ReplicaPool implements AutoCloseable {
 
     /** The gateway's present share. The other methods describe the one that this returned last. */
     @SuppressWarnings("ReferenceEquality") // Both are replaced whole, and comparing their contents would be slow.
-    Share share(long nowNanos) {
+    FleetShare share(long nowNanos) {
         if (set.share() != share || set.linked() != linked) {
             share = set.share();
             relink(set.linked());

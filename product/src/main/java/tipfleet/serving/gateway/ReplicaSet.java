@@ -38,7 +38,7 @@ final class ReplicaSet implements AutoCloseable {
     private volatile Roster roster = Roster.EMPTY;
     private volatile LoadStretch stretch = LoadStretch.WHOLE;
     private volatile @Nullable List<Endpoint> listed;
-    private volatile Share share = Share.NONE;
+    private volatile FleetShare share = FleetShare.NONE;
     private volatile long servingNanos = System.nanoTime();
 
     // The dealing thread owns these.
@@ -75,7 +75,7 @@ final class ReplicaSet implements AutoCloseable {
         return stretch.to() - stretch.from();
     }
 
-    Share share() {
+    FleetShare share() {
         return share;
     }
 

@@ -17,7 +17,7 @@ import tipfleet.protocol.shard.OwnerTracker;
 import tipfleet.protocol.shard.Owners;
 
 /**
- * Works out a gateway's {@link Share}. Pure; one thread owns it.
+ * Works out a gateway's {@link FleetShare}. Pure; one thread owns it.
  *
  * <p>The cells lie end to end on one line, each as long as it has replicas, and the gateways on another, each as long as it
  * has requests. A gateway sends to the cells beside it, so every replica gets the same load whatever the rates:
@@ -60,7 +60,7 @@ final class ShareDealer {
     private long widenedNanos = Timing.LONG_AGO;
     private long troubledNanos = Timing.LONG_AGO;
 
-    Share deal(Roster roster, LoadStretch stretch, Health health, long nowNanos) {
+    FleetShare deal(Roster roster, LoadStretch stretch, Health health, long nowNanos) {
         Owners owners =
                 tracker.update(roster.replicas().stream().map(RosterEntry::id).toList(), nowNanos);
         double[] parts = parts(owners, stretch);
@@ -70,7 +70,7 @@ final class ShareDealer {
                 .filter(entry -> nowNanos - neededNanos[owners.cellOf(entry.id())] < LINGER_NANOS)
                 .map(entry -> entry.addresses().queries())
                 .toList();
-        return new Share(linked, owners, Arrays.stream(parts).boxed().toList(), coldSince(roster, nowNanos));
+        return new FleetShare(linked, owners, Arrays.stream(parts).boxed().toList(), coldSince(roster, nowNanos));
     }
 
     private static double[] parts(Owners owners, LoadStretch stretch) {
@@ -134,7 +134,7 @@ final class ShareDealer {
         }
         starts = known;
         return known.entrySet().stream()
-                .filter(start -> nowNanos - start.getValue().servingSinceNanos() < Share.SLOW_START_NANOS)
+                .filter(start -> nowNanos - start.getValue().servingSinceNanos() < FleetShare.SLOW_START_NANOS)
                 .collect(toMap(Map.Entry::getKey, start -> start.getValue().servingSinceNanos()));
     }
 }

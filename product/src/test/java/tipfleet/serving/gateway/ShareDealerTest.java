@@ -40,7 +40,7 @@ class ShareDealerTest {
         double[] cellLoads = new double[owners.cells()];
 
         for (GatewayLoad report : reports) {
-            Share share = new ShareDealer().deal(roster(ids(replicas)), loads.report(report, 0), Health.WELL, 0);
+            FleetShare share = new ShareDealer().deal(roster(ids(replicas)), loads.report(report, 0), Health.WELL, 0);
             for (int call = 0; call < 1000; call++) {
                 cellLoads[share.cellAt(call / 1000.0)] += report.requestsPerSecond() / 1000.0;
             }
@@ -54,7 +54,7 @@ class ShareDealerTest {
 
     @Test
     void oneOfSixteenGatewaysLinksToTwoCellsWhichHaveTwoOwnersOfEveryShard() {
-        Share share = deal(ids(400), Health.WELL, 0);
+        FleetShare share = deal(ids(400), Health.WELL, 0);
 
         List<String> linked = share.linked().stream().map(Endpoint::host).toList();
         assertThat(cellsOf(share)).isEqualTo(2);
@@ -70,10 +70,10 @@ class ShareDealerTest {
 
     @Test
     void lossAndReturnOfMostReplicasOpensNoLinkToAnotherCell() {
-        Share before = deal(ids(400), Health.WELL, 0);
+        FleetShare before = deal(ids(400), Health.WELL, 0);
 
-        Share during = deal(ids(160), Health.WELL, 20 * SECOND);
-        Share after = deal(ids(400), Health.WELL, 40 * SECOND);
+        FleetShare during = deal(ids(160), Health.WELL, 20 * SECOND);
+        FleetShare after = deal(ids(400), Health.WELL, 40 * SECOND);
 
         assertThat(before.linked()).containsAll(during.linked()).isEqualTo(after.linked());
         assertThat(during.cellParts()).isEqualTo(before.cellParts());
@@ -81,7 +81,7 @@ class ShareDealerTest {
 
     @Test
     void cellThatIsNoLongerNeededLingersAndIsThenDropped() {
-        Share before = deal(ids(400), Health.WELL, 0);
+        FleetShare before = deal(ids(400), Health.WELL, 0);
         var elsewhere = new LoadStretch(0.8, 0.8625, 16);
 
         assertThat(dealer.deal(roster(ids(400)), elsewhere, Health.WELL, SECOND).linked())
@@ -107,20 +107,21 @@ class ShareDealerTest {
     void onlyAReplicaThatJoinsOthersStartsSlowly() {
         assertThat(deal(ids(2), Health.WELL, 0).warmth("replica-0", 0)).isEqualTo(1);
 
-        Share share = deal(ids(3), Health.WELL, SECOND);
+        FleetShare share = deal(ids(3), Health.WELL, SECOND);
 
         assertThat(share.warmth("replica-0", SECOND)).isEqualTo(1);
         assertThat(share.warmth("replica-2", SECOND)).isEqualTo(0.1);
-        assertThat(share.warmth("replica-2", SECOND + Share.SLOW_START_NANOS / 2))
+        assertThat(share.warmth("replica-2", SECOND + FleetShare.SLOW_START_NANOS / 2))
                 .isEqualTo(0.5);
-        assertThat(share.warmth("replica-2", SECOND + Share.SLOW_START_NANOS)).isEqualTo(1);
+        assertThat(share.warmth("replica-2", SECOND + FleetShare.SLOW_START_NANOS))
+                .isEqualTo(1);
     }
 
-    private Share deal(List<String> live, Health health, long nowNanos) {
+    private FleetShare deal(List<String> live, Health health, long nowNanos) {
         return dealer.deal(roster(live), SIXTEENTH, health, nowNanos);
     }
 
-    private static long cellsOf(Share share) {
+    private static long cellsOf(FleetShare share) {
         return share.linked().stream()
                 .map(port -> share.owners().cellOf(port.host()))
                 .distinct()

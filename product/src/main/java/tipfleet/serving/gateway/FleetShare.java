@@ -14,8 +14,8 @@ import tipfleet.protocol.shard.Owners;
  *     none is a spare, for hedges and faults
  * @param coldSinceNanos when each replica that has lately started began to serve
  */
-record Share(List<Endpoint> linked, Owners owners, List<Double> cellParts, Map<String, Long> coldSinceNanos) {
-    static final Share NONE = new Share(List.of(), Owners.NONE, List.of(1.0), Map.of());
+record FleetShare(List<Endpoint> linked, Owners owners, List<Double> cellParts, Map<String, Long> coldSinceNanos) {
+    static final FleetShare NONE = new FleetShare(List.of(), Owners.NONE, List.of(1.0), Map.of());
 
     /** A new process answers several times slower until its code is compiled and its files are cached. */
     static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(10);
