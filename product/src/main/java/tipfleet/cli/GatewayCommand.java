@@ -94,6 +94,14 @@ final class GatewayCommand implements Callable<Integer> {
                     "An Ethereum node for the JSON-RPC calls that replicas cannot answer, such as eth_call and sending.")
     private @Nullable URI upstream;
 
+    // Polls stay right when several machines' clocks are wrong at once. They are off because they add the coordinator's
+    // round trip and its stalls to every read. See journal/leases.md.
+    @Option(
+            names = "--polls-only",
+            description = "Take no lease, and poll the coordinator for every read. Slower, but it trusts no clock at all:"
+                    + " use it if this gateway and a replica may be virtual machines that are frozen together.")
+    private boolean pollsOnly;
+
     @Override
     public Integer call() throws Exception {
         Priorities.lowerCompiler();
@@ -114,7 +122,7 @@ final class GatewayCommand implements Callable<Integer> {
             var extensions = new Gateway.Extensions(
                     (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
                     List.of(new WebSocketUpgrade()));
-            Gateway gateway = open.add(new Gateway(settings, network, TipProofs.of(polls), extensions, group));
+            Gateway gateway = open.add(new Gateway(settings, network, TipProofs.of(polls, !pollsOnly), extensions, group));
             open.add(
                     list != null
                             ? follow(list, gateway)

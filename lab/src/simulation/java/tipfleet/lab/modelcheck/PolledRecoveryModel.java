@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Polls together with the recovery rule.
+ * Polls and leases together with the recovery rule.
  *
  * <p>The faults and the founding are those of {@link FoundingModel}. Here each node also applies a committed start whenever
  * it likes, a leader counts acknowledgements from different moments, and a rejoin may take many steps. A tip is served
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * response finishes as soon as most nodes have each, at some time, given one reply. That tip is then owed. A reply is
  * stale if its history lacks an owed tip. P2 is broken once most nodes have each given one stale reply, since a poll
  * may have begun just before the first of them. So every node replies in every state, which covers any number of fronts
- * and polls, and replies that are lost or late. P5 is broken if any founding could lose an owed tip.
+ * and polls, and replies that are lost or late. It is also broken while most nodes have granted one lease on a stale reply. P5 is broken if any founding could lose an owed tip.
  */
 @SuppressWarnings("EnumOrdinal") // Fingerprints live only as long as one search.
 final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryModel>, Cloneable {
@@ -48,14 +48,29 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         EPOCH_ONLY,
         /** A front answers on the leader's word that a start is committed. */
         ANNOUNCED_AT_COMMIT,
+        /** A node that restarts forgets the lease that it granted, and does not wait. */
+        RESTART_ENDS_LEASES,
+        /** A new generation waits for no lease of the last. */
+        CLAIM_ENDS_LEASES,
         NO_NONCE,
         LIST_BEFORE_STOP,
         /** Not a rule but a wider claim: with any disks old, a tip is owed even if no replica has heard of it. */
         OWED_BEFORE_A_REPLICA_KNOWS
     }
 
-    /** @param slowRejoins whether one node at a time may rejoin on answers from different moments */
-    record Bounds(int nodes, int blocks, int foundings, int terms, int backups, boolean slowRejoins) {
+    /**
+     * @param slowRejoins whether one node at a time may rejoin on answers from different moments
+     * @param leases whether a front asks for leases
+     */
+    record Bounds(int nodes, int blocks, int foundings, int terms, int backups, boolean slowRejoins, boolean leases) {
+        Bounds(int nodes, int blocks, int foundings, int terms, int backups, boolean slowRejoins) {
+            this(nodes, blocks, foundings, terms, backups, slowRejoins, false);
+        }
+
+        Bounds withLeases() {
+            return new Bounds(nodes, blocks, foundings, terms, backups, slowRejoins, true);
+        }
+
         Bounds {
             if (blocks > 3 || foundings > 3 || terms > 3) {
                 throw new IllegalArgumentException("the sets of bits have room for 3 blocks, foundings and terms");
@@ -163,6 +178,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         /** The position up to which a node that has rejoined must apply before it names a tip, or 0. */
         int awaited;
 
+        /** The reply that its lease binds it to, FORGOTTEN if it has restarted since, or 0. */
+        int bound;
+
         // The rest are messages that it has sent. They outlive a restart.
         /** One bit for each founder at work that has its answer. */
         int answered;
@@ -174,6 +192,9 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         int said;
         /** One bit for each reply that it gave when that reply was stale. */
         int saidStale;
+
+        /** The reply with which it granted the front's present lease, or 0. */
+        int granted;
 
         boolean runs() {
             return role.compareTo(Role.FOLLOWER) >= 0;
@@ -212,6 +233,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                     pending.bits() << 20 | awaited,
                     copy.bits(),
                     small,
+                    bound,
+                    granted,
                     said & possibleReplies & ~owedAlready,
                     saidStale & possibleReplies);
         }
@@ -224,6 +247,8 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             }
         }
     }
+
+    private static final int FORGOTTEN = -1;
 
     private final Setup setup;
     private final Bounds bounds;
@@ -274,6 +299,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             }
         }
         land(next);
+        lease(next);
     }
 
     // Polls.
@@ -289,6 +315,10 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
             }
         }
         for (int i = 0; i < nodes.length; i++) {
+            int leased = nodes[i].granted;
+            if (leased != 0 && !contains(tipOf(leased), owed) && count(node -> node.granted == leased) >= majority()) {
+                violation = "a lease on " + tip(tipOf(leased)) + " runs after a client got " + tip(owed);
+            }
             int tip = named(nodes[i]);
             if (tip != 0 && !contains(tip, owed)) {
                 int reply = reply(nodes[i]);
@@ -303,7 +333,27 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
         }
     }
 
+    /** The front uses its lease until it ends. That no node's wait is over by then is what {@link LeaseModel} shows. */
+    private void lease(BiConsumer<String, PolledRecoveryModel> next) {
+        PolledRecoveryModel ended = copy();
+        for (int i = 0; bounds.leases() && i < nodes.length; i++) {
+            ended.edit(i).bound = ended.nodes[i].granted = 0;
+            if (nodes[i].granted == 0 && named(nodes[i]) != 0) {
+                PolledRecoveryModel s = copy();
+                s.edit(i).bound = s.nodes[i].granted = reply(nodes[i]);
+                next.accept(name(i) + " grants a lease on " + tip(named(nodes[i])), s);
+            }
+        }
+        if (count(node -> node.granted != 0) > 0) {
+            next.accept("the lease ends", ended);
+        }
+    }
+
     private int named(Node node) {
+        if (node.bound != 0 && node.applied != 0) {
+            int number = Integer.numberOfTrailingZeros(node.bound) / 8 + 1;
+            return node.bound != FORGOTTEN && number == generations.get(node.generation).number() ? tipOf(node.bound) : 0;
+        }
         return has(Flaw.RESTARTED_NODE_ANSWERS) && !node.runs()
                 ? node.disk.log().started()
                 : node.applied;
@@ -355,7 +405,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     private void fail(int i, BiConsumer<String, PolledRecoveryModel> next) {
         Node node = nodes[i];
         PolledRecoveryModel restarted = copy();
-        restarted.stop(i);
+        restarted.restart(i);
         next.accept(name(i) + " restarts", restarted);
         if (setup.faults() == FoundingModel.Faults.INTACT_DISKS) {
             return;
@@ -371,7 +421,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
                     ? List.of(Disk.FIRST, new Disk(0, Log.EMPTY))
                     : List.of(Disk.FIRST, node.backup, new Disk(0, Log.EMPTY))) {
                 PolledRecoveryModel s = copy();
-                Node back = s.stop(i);
+                Node back = s.restart(i);
                 back.disk = disk;
                 back.wentBack = !anyOld();
                 next.accept(name(i) + " restarts with an " + (disk.claim() == 0 ? "empty" : "old") + " disk", s);
@@ -506,6 +556,7 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
 
     private void answer(int i, int generation, int founder) {
         Node node = stop(i);
+        node.bound = has(Flaw.CLAIM_ENDS_LEASES) ? 0 : node.bound;
         node.role = Role.STOPPED;
         node.generation = generation;
         node.disk = new Disk(generations.get(generation).number(), node.disk.log());
@@ -727,7 +778,13 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
 
     // Changes to one node.
 
-    /** Drops all that the node has in memory. */
+    private Node restart(int i) {
+        Node node = stop(i);
+        node.bound = node.bound == 0 || has(Flaw.RESTART_ENDS_LEASES) ? 0 : FORGOTTEN;
+        return node;
+    }
+
+    /** Drops all that the node has in memory, but for its lease. */
     private Node stop(int i) {
         dropAcknowledgements(i);
         for (int j = 0; nodes[i].role == Role.FOUNDER && j < nodes.length; j++) {
@@ -915,6 +972,10 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     /** Every history has T0, so three blocks make eight tips. */
     private static int bit(int tip) {
         return 1 << (tip >> 1);
+    }
+
+    private static int tipOf(int reply) {
+        return Integer.numberOfTrailingZeros(reply) % 8 << 1 | 1;
     }
 
     private static boolean contains(int history, int earlier) {

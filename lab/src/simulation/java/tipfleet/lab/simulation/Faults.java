@@ -1,5 +1,6 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,9 @@ final class Faults {
     private final World world;
     private final Scheduler scheduler;
     private final Map<Integer, Disk> backups = new HashMap<>();
+    private Host lastWrongClock;
+    private int wrongClocks;
+    private long clockWasWrongAt = Timing.LONG_AGO;
 
     Faults(World world) {
         this.world = world;
@@ -76,7 +80,7 @@ final class Faults {
     /** Half the time the clock stops too, as a virtual machine's does. */
     Runnable pause(Host host) {
         say("pause", host);
-        Runnable thaw = scheduler.chance(0.5) ? host.skewClock(0) : () -> {};
+        Runnable thaw = scheduler.chance(0.5) ? skewClock(host, 0) : () -> {};
         host.pause();
         world.raft.membersChanged();
         return () -> {
@@ -89,11 +93,33 @@ final class Faults {
     /** The clock freezes, runs at a wrong rate or jumps ahead, while its process goes on. */
     Runnable breakClock(Host host) {
         say("clock", host);
-        if (scheduler.chance(0.25)) {
+        if (scheduler.chance(0.25) && mayBreakClock(host)) {
             host.jumpClock(scheduler.millis(0, 10_000));
             return () -> {};
         }
-        return host.skewClock(scheduler.pick(List.of(0.0, 0.2, 0.8, 1.2, 5.0)));
+        return skewClock(host, scheduler.pick(List.of(0.0, 0.2, 0.8, 1.2, 5.0)));
+    }
+
+    Runnable skewClock(Host host, double rate) {
+        if (!mayBreakClock(host)) {
+            return () -> {};
+        }
+        wrongClocks++;
+        return all(host.skewClock(rate), () -> {
+            wrongClocks--;
+            clockWasWrongAt = scheduler.now();
+        });
+    }
+
+    /** Leases allow one wrong clock within the life of any one of them. */
+    private boolean mayBreakClock(Host host) {
+        boolean othersAreRight = wrongClocks == 0 && scheduler.now() - clockWasWrongAt > 250 * Timing.MILLISECOND;
+        if (world.setup.leases() && !othersAreRight && host != lastWrongClock) {
+            return false;
+        }
+        lastWrongClock = host;
+        clockWasWrongAt = scheduler.now();
+        return true;
     }
 
     Runnable cutOff(ReplicaHost replica) {

@@ -1,5 +1,9 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.poll.Poll;
+import tipfleet.protocol.poll.PollReceipt;
+import tipfleet.protocol.poll.ClockWitness;
+import tipfleet.protocol.poll.LeaseGrantor;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,10 +20,10 @@ final class Front implements TipPoller.Host {
     private record Waiting(long ticket, Consumer<PollResult> callback) {}
 
     final Host host;
+    final TipPoller poller;
 
     private final SimulatedLinks network;
-    private final TipPoller poller;
-    private final Map<String, Outbox<Long>> links = new HashMap<>();
+    private final Map<String, Outbox<Poll>> links = new HashMap<>();
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private PollResult latest = PollResult.NONE;
 
@@ -30,14 +34,24 @@ final class Front implements TipPoller.Host {
                 IntStream.range(0, world.setup.coordinators())
                         .mapToObj(SimulatedCoordinator::nameOf)
                         .toList(),
+                host.clockId.machine(),
                 this);
     }
 
     void connect(SimulatedCoordinator node) {
-        record Reply(long poll, PollReply reply) {}
-        Outbox<Reply> down =
-                network.link(node, host, reply -> poller.replied(node.name, reply.poll(), reply.reply(), host.clock()));
-        Outbox<Long> up = network.link(host, node, poll -> down.send(new Reply(poll, node.pollReply())));
+        record Reply(PollReceipt receipt, PollReply reply) {}
+        Outbox<Reply> down = network.link(node, host, given -> {
+            poller.replied(node.name, given.receipt(), given.reply(), host.clock());
+            if (host instanceof SimulatedCoordinator self) {
+                self.grantor.heardClock(node.name, given.reply().clock(), given.receipt(), host.clock());
+            }
+        });
+        Outbox<Long> recalls = network.link(node, host, rank -> poller.recalled(rank, host.clock()));
+        Outbox<Poll> up = network.link(host, node, poll -> {
+            LeaseGrantor.Decision decision = node.grantor.polled(recalls, poll, node.clock());
+            down.send(new Reply(
+                    decision.receipt(), new PollReply(decision.answer(), node.leads(), node.pollSpacing, node.clockId)));
+        });
         host.run(() -> {
             links.put(node.name, up);
             poller.linkChanged(node.name, true, host.clock());
@@ -67,7 +81,7 @@ final class Front implements TipPoller.Host {
     public void pollBegins(long poll) {}
 
     @Override
-    public void ask(String node, long poll) {
+    public void ask(String node, Poll poll) {
         links.get(node).send(poll);
     }
 

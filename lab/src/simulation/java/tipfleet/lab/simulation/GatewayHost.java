@@ -1,5 +1,6 @@
 package tipfleet.lab.simulation;
 
+import java.util.HashMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,18 +14,21 @@ import tipfleet.protocol.roster.RosterUpdate;
 
 /**
  * A gateway and its clients. It names its last proved tip to a replica at once, and polls meanwhile. It passes the answer
- * on if the poll proves that same tip, and otherwise asks again.
+ * on if the poll proves that same tip, and otherwise asks again. Some requests find their answer in its cache, and wait for the proof alone.
  */
 final class GatewayHost extends Host {
     final Front front;
 
     private final World world;
+    private final WitnessLinks links;
+    private final Map<TipId, Confirmation> cache = new HashMap<>();
     private final Map<SimulatedCoordinator, Roster> rosters = new LinkedHashMap<>();
 
     GatewayHost(String name, World world) {
         super(name, world.scheduler);
         this.world = world;
         front = new Front(this, world);
+        links = new WitnessLinks(front, world);
         awaitQuery();
     }
 
@@ -54,9 +58,14 @@ final class GatewayHost extends Host {
         front.tick();
     }
 
+    /** A client's question. */
+    void query() {
+        new Request(scheduler.pick(world.replicas)).begin();
+    }
+
     private void awaitQuery() {
         after(scheduler.exponential(world.setup.queryGapNanos()), () -> {
-            new Request(scheduler.pick(world.replicas)).begin();
+            query();
             awaitQuery();
         });
     }
@@ -73,10 +82,11 @@ final class GatewayHost extends Host {
         }
 
         void begin() {
-            if (named != null && named.exists()) {
+            front.poll(this::polled);
+            answer = scheduler.chance(0.3) ? cache.get(named) : null;
+            if (answer == null && named != null && named.exists()) {
                 ask(named);
             }
-            front.poll(this::polled);
         }
 
         private void polled(PollResult result) {
@@ -94,15 +104,15 @@ final class GatewayHost extends Host {
         }
 
         private void ask(TipId tip) {
-            Outbox<Confirmation> back = world.network.link(replica, GatewayHost.this, decision -> {
+            links.<TipId, Confirmation>call(replica, tip, replica::readNamed, decision -> {
+                if (decision instanceof Confirmation.Confirmed) {
+                    cache.put(tip, decision);
+                }
                 if (tip.equals(named) && answer == null) {
                     answer = decision;
                     finish();
                 }
             });
-            world.network
-                    .<TipId>link(GatewayHost.this, replica, block -> replica.readNamed(block, back::send))
-                    .send(tip);
         }
 
         private void finish() {

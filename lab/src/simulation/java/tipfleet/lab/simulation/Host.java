@@ -1,5 +1,6 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.poll.ClockId;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import tipfleet.protocol.Timing;
@@ -12,6 +13,7 @@ abstract class Host {
 
     final String name;
     final Scheduler scheduler;
+    final ClockId clockId;
     private final double usualRate;
     private final Queue<Runnable> backlog = new ArrayDeque<>();
     private double rate;
@@ -28,6 +30,7 @@ abstract class Host {
     Host(String name, Scheduler scheduler) {
         this.name = name;
         this.scheduler = scheduler;
+        clockId = new ClockId(name.hashCode(), scheduler.random.nextLong());
         usualRate = 1 + USUAL_DRIFT * (scheduler.random.nextInt(3) - 1);
         rate = usualRate;
         readingAtChange = scheduler.random.nextLong(1_000 * Timing.SECOND);

@@ -27,11 +27,13 @@ final class IdealNode extends SimulatedCoordinator {
     }
 
     @Override
-    PollReply pollReply() {
-        return new PollReply(
-                started == null ? null : new PollAnswer(started, StartNumbers.NONE),
-                raft.leader() == this,
-                pollSpacing);
+    public PollAnswer applied() {
+        return started == null ? null : new PollAnswer(started, StartNumbers.NONE);
+    }
+
+    @Override
+    boolean leads() {
+        return raft.leader() == this;
     }
 
     @Override
@@ -105,5 +107,6 @@ final class IdealNode extends SimulatedCoordinator {
             coordinator.committed(raft.log.get(applied++), clock());
         }
         started = raft.startedInThisGeneration();
+        grantor.tick(clock());
     }
 }

@@ -1,5 +1,6 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.poll.PollAnswer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -58,6 +59,7 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
         return replication.member();
     }
 
+    @Override
     boolean leads() {
         return leadingTerm != 0;
     }
@@ -74,8 +76,13 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
     }
 
     @Override
-    PollReply pollReply() {
-        return new PollReply(replication.pollAnswer(), leads(), pollSpacing);
+    public PollAnswer applied() {
+        return replication.pollAnswer();
+    }
+
+    @Override
+    public void pollAnswerChanged() {
+        after(0, () -> grantor.tick(clock()));
     }
 
     @Override

@@ -119,7 +119,7 @@ final class RealRaft extends Raft {
     void awaitLeader() {
         realNodes().forEach(node -> node.run(() -> node.member().restore()));
         boolean recovered = scheduler.runUntil(
-                () -> realNodes().stream().allMatch(node -> node.pollReply().answer() != null)
+                () -> realNodes().stream().allMatch(node -> node.applied() != null)
                         && realNodes().stream().anyMatch(RealNode::leads),
                 RECOVERY_NANOS);
         require(recovered, "P4 recovery", "the coordinator has not recovered: %s", realNodes());

@@ -9,23 +9,24 @@ import tipfleet.protocol.replica.ImportPlan;
  *
  * @param queryGapNanos the mean time between queries to one replica, and to one gateway
  * @param realRaft whether the coordinator runs on {@link RealRaft}
+ * @param leases whether fronts take leases. Only a fleet without them may have several wrong clocks at once
  */
 record Setup(
-        int replicas, int coordinators, Policy policy, ImportPlan.Limits limits, long queryGapNanos, boolean realRaft) {
+        int replicas, int coordinators, Policy policy, ImportPlan.Limits limits, long queryGapNanos, boolean realRaft, boolean leases) {
     /** A fleet with the product's defaults. */
     static Setup of(int replicas) {
-        return new Setup(replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND, false);
+        return new Setup(replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND, false, true);
     }
 
     Setup with(Policy other) {
-        return new Setup(replicas, coordinators, other, limits, queryGapNanos, realRaft);
+        return new Setup(replicas, coordinators, other, limits, queryGapNanos, realRaft, leases);
     }
 
     Setup withQueryGap(long nanos) {
-        return new Setup(replicas, coordinators, policy, limits, nanos, realRaft);
+        return new Setup(replicas, coordinators, policy, limits, nanos, realRaft, leases);
     }
 
     Setup onRealRaft() {
-        return new Setup(replicas, coordinators, policy, limits, queryGapNanos, true);
+        return new Setup(replicas, coordinators, policy, limits, queryGapNanos, true, leases);
     }
 }

@@ -1,5 +1,6 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.poll.LeaseGrantor;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.Outbox;
@@ -12,9 +13,10 @@ import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.poll.PollReply;
 
 /** One start of a coordinator node. */
-abstract class SimulatedCoordinator extends Host implements Effects {
+abstract class SimulatedCoordinator extends Host implements Effects, LeaseGrantor.Host {
     final Coordinator coordinator;
     final Front front;
+    final LeaseGrantor grantor;
 
     /** Fronts spare the leader only when the nodes are busy, as those of fleets of an even size pretend to be. */
     final long pollSpacing;
@@ -27,6 +29,7 @@ abstract class SimulatedCoordinator extends Host implements Effects {
     SimulatedCoordinator(String name, World world) {
         super(name, world.scheduler);
         front = new Front(this, world);
+        grantor = new LeaseGrantor(clockId, world.setup.coordinators() == 1, this);
         pollSpacing = world.setup.replicas() % 2 == 0 ? 2 * Timing.MILLISECOND : 0;
         network = world.network;
         coordinator = new Coordinator(world.setup.policy(), this);
@@ -36,7 +39,7 @@ abstract class SimulatedCoordinator extends Host implements Effects {
         return "coordinator-" + index;
     }
 
-    abstract PollReply pollReply();
+    abstract boolean leads();
 
     /** Cuts this node off from the other coordinator nodes; replicas still reach it. Returns the cure. */
     abstract Runnable isolate();
@@ -63,6 +66,16 @@ abstract class SimulatedCoordinator extends Host implements Effects {
     @Override
     public void pollTip() {
         front.poll(result -> coordinator.polled(result.tip(), clock()));
+    }
+
+    @Override
+    public long nextPoll() {
+        return front.poller.ticket();
+    }
+
+    @Override
+    public void pollPeers() {
+        front.poll(_ -> {});
     }
 
     @Override
@@ -94,12 +107,13 @@ abstract class SimulatedCoordinator extends Host implements Effects {
 
     @Override
     long deadline() {
-        return Math.min(coordinator.nextDeadlineNanos(), front.deadline());
+        return Math.min(coordinator.nextDeadlineNanos(), Math.min(front.deadline(), grantor.nextDeadlineNanos()));
     }
 
     @Override
     void tick() {
         coordinator.tick(clock());
+        grantor.tick(clock());
         front.tick();
     }
 }

@@ -1,5 +1,7 @@
 package tipfleet.lab.modelcheck;
 
+import java.util.Set;
+import tipfleet.lab.modelcheck.LeaseModel.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
@@ -35,6 +37,39 @@ class ModelCheckTest {
     void polls(PollModel.Flaw flaw) {
         for (int nodes : List.of(3, 5)) {
             check("polls of " + nodes + ", " + flaw, flaw == PollModel.Flaw.NONE, new PollModel(flaw, nodes));
+        }
+    }
+
+    @Nested
+    class Leases {
+        private static final int TICKS = FULL ? 2 : 1;
+
+        /** The nodes are alike, and each side of a lease has a clock to spare. */
+        @ParameterizedTest
+        @EnumSource(names = {"FRONT", "WITNESS"})
+        void holdWithAWrongClockOnEachSide(Clock clock) {
+            run(true, LeaseModel.Flaw.NONE, clock, Clock.A);
+        }
+
+        @Test
+        void failWithTwoOnOneSide() {
+            run(false, LeaseModel.Flaw.NONE, Clock.FRONT, Clock.WITNESS);
+            run(false, LeaseModel.Flaw.NONE, Clock.A, Clock.B);
+        }
+
+        @ParameterizedTest
+        @EnumSource(mode = EXCLUDE, names = "NONE")
+        void needEveryPartOfTheRule(LeaseModel.Flaw flaw) {
+            run(false, flaw, switch (flaw) {
+                case FRONT_TRUSTS_ITS_WITNESS -> Clock.WITNESS;
+                case NODE_TRUSTS_ITS_OWN_CLOCK, NODE_TRUSTS_A_PEERS_CLOCK, PEER_FIRST_READ_BEFORE_THE_GRANT -> Clock.A;
+                default -> Clock.FRONT;
+            });
+        }
+
+        private static void run(boolean sound, LeaseModel.Flaw flaw, Clock... wrong) {
+            LeaseModel.Setup setup = new LeaseModel.Setup(Set.of(wrong), flaw, TICKS);
+            check("leases, " + setup, sound, new LeaseModel(setup));
         }
     }
 
@@ -97,6 +132,7 @@ class ModelCheckTest {
                 new PolledRecoveryModel.Bounds(3, 1, 1, 2, 0, false);
         private static final PolledRecoveryModel.Bounds TWO_FOUNDINGS =
                 new PolledRecoveryModel.Bounds(3, 1, 2, 1, 0, false);
+        private static final PolledRecoveryModel.Bounds LEASES = new PolledRecoveryModel.Bounds(3, 1, 1, 1, 0, false).withLeases();
         private static final PolledRecoveryModel.Bounds BACKUP = new PolledRecoveryModel.Bounds(3, 1, 1, 1, 1, false);
 
         /** Only with five nodes can the answers to a rejoin come from nodes that never ran at one moment. */
@@ -107,12 +143,17 @@ class ModelCheckTest {
         @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
         void neverProveAnOlderTip(Faults faults) {
             run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, ONE_FOUNDING);
+            if (FULL || faults == Faults.INTACT_DISKS || faults == Faults.MINORITY_OLD) {
+                run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, LEASES);
+            }
             if (FULL) {
                 Stream.of(TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS, BACKUP)
                         .forEach(bounds -> run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, bounds));
             }
             if (FULL && faults == Faults.INTACT_DISKS) {
                 run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, FIVE_NODES);
+                Stream.of(TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS)
+                        .forEach(bounds -> run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, bounds.withLeases()));
             }
         }
 
@@ -140,6 +181,7 @@ class ModelCheckTest {
                     switch (flaw) {
                         case REJOIN_ENDS_SILENCE -> TWO_TERMS;
                         case EPOCH_ONLY -> TWO_BLOCKS;
+                        case RESTART_ENDS_LEASES, CLAIM_ENDS_LEASES -> LEASES;
                         default -> ONE_FOUNDING;
                     });
         }

@@ -1,5 +1,7 @@
 package tipfleet.lab.promises;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,6 +29,7 @@ import tipfleet.lab.promises.HandLedger.Block;
 @Tag("tools")
 class WrongClocksIT {
     private static final Duration FROZEN_FOR = Duration.ofSeconds(2);
+    private static final String GATEWAY = "gateway-0";
     private static final int PAUSES = 6;
     private static final int TIPS = 40;
 
@@ -51,24 +54,28 @@ class WrongClocksIT {
     }
 
     /** As a virtual machine's does: when it resumes, no time seems to have passed, and its lease seems to run. */
-    @Test
-    void aReplicaThatWasPausedWithItsClocksFrozenNeverAnswersFromItsOldTip() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"replica-0", GATEWAY})
+    void aFrontThatWasPausedWithItsClocksFrozenNeverAnswersFromItsOldTip(String front) throws Exception {
         Path offset = Files.writeString(directory.resolve("offset"), "+0");
-        restartWith("replica-0", Map.of("FAKETIME_TIMESTAMP_FILE", offset.toString(), "FAKETIME_NO_CACHE", "1"));
+        restartWith(front, Map.of("FAKETIME_TIMESTAMP_FILE", offset.toString(), "FAKETIME_NO_CACHE", "1"));
         long missedNanos = 0;
         for (int pause = 0; pause < PAUSES; pause++) {
-            assertThat(fleet.query("replica-0", "/v1/tip").at("/block/hash")).isEqualTo(tip.hash());
-            fleet.pause("replica-0");
+            assertThat(fleet.query(front, "/v1/tip").at("/block/hash")).isEqualTo(tip.hash());
+            if (front.equals(GATEWAY)) {
+                UpFleet.eventually(this::leases, granted -> granted > 0);
+            }
+            fleet.pause(front);
             long pausedAt = System.nanoTime();
             moveTip();
             Thread.sleep(FROZEN_FOR.minusNanos(System.nanoTime() - pausedAt));
             CompletableFuture<HttpResponse<byte[]>> waiting = Http.CLIENT.sendAsync(
-                    HttpRequest.newBuilder(fleet.url("replica-0").resolve("/v1/tip"))
+                    HttpRequest.newBuilder(fleet.url(front).resolve("/v1/tip"))
                             .build(),
                     HttpResponse.BodyHandlers.ofByteArray());
             missedNanos += System.nanoTime() - pausedAt;
             Files.writeString(offset, String.format(Locale.ROOT, "-%.3f", missedNanos / 1e9));
-            fleet.resume("replica-0");
+            fleet.resume(front);
 
             assertTipOrRefusal(new Http(waiting.get()));
         }
@@ -78,6 +85,7 @@ class WrongClocksIT {
     void replicasAndCoordinatorNodesWhoseClocksRunFastOrSlowNeverGiveAnOlderBlock() throws Exception {
         restartWith("replica-0", Map.of("FAKETIME", "+0 x0.8"));
         restartWith("replica-1", Map.of("FAKETIME", "+0 x1.2"));
+        restartWith(GATEWAY, Map.of("FAKETIME", "+0 x0.8"));
         // Whichever leads, its clock is wrong. Over the two rounds, a fast and a slow one do.
         for (String rate : List.of("+0 x1.2", "+0 x0.8")) {
             for (String node : fleet.ids("coordinator")) {
@@ -85,6 +93,7 @@ class WrongClocksIT {
             }
             for (int moves = 0; moves < TIPS; moves++) {
                 moveTip();
+                assertTipOrRefusal(Http.get(fleet.url(GATEWAY).resolve("/v1/tip")));
                 for (URI replica : fleet.replicas()) {
                     assertTipOrRefusal(Http.get(replica.resolve("/v1/tip")));
                 }
@@ -108,6 +117,14 @@ class WrongClocksIT {
         });
         UpFleet.eventually(
                 () -> Http.get(fleet.url(node).resolve("/health/ready")).status(), status -> status == 200);
+    }
+
+    private double leases() throws IOException, InterruptedException {
+        String name = "tipfleet_coordinator_tip_leases ";
+        return Http.get(fleet.url(fleet.leader()).resolve("/metrics")).text().lines()
+                .filter(line -> line.startsWith(name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .sum();
     }
 
     private void moveTip() {

@@ -54,6 +54,11 @@ class SimulationTest {
     }
 
     @Test
+    void noLeaseOutlivesItsTipWhenAnyOneClockIsWrong() {
+        assertThat(new LeaseTrial().failures(300)).isEmpty();
+    }
+
+    @Test
     void noRestoreFromABackupMovesTheTipBack() {
         assertThat(new RestoreTrial().failures(1_000)).isEmpty();
     }

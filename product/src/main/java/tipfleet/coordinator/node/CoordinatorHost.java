@@ -28,7 +28,6 @@ import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
-import tipfleet.protocol.poll.PollAnswer;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.ApiException;
@@ -56,6 +55,7 @@ final class CoordinatorHost implements Replication.Listener {
     private final DeadlineTimer timer;
     private final Replication replication;
     private final TipPolls polls;
+    private final GrantedLeases leases;
     private final SourcePlanner planner;
     private final Traffic traffic;
     private final Audience audience;
@@ -86,6 +86,7 @@ final class CoordinatorHost implements Replication.Listener {
         this.audience = new Audience(traffic::workingReplicaLinks, traffic::replicasHeardSince);
         this.replication = new Replication(group, raft, this);
         this.polls = polls;
+        this.leases = new GrantedLeases(loop, polls, group.peers().isEmpty(), replication::pollAnswer);
         polls.onResult(this::polled);
     }
 
@@ -99,9 +100,8 @@ final class CoordinatorHost implements Replication.Listener {
         return replication.member();
     }
 
-    @Nullable
-    PollAnswer pollAnswer() {
-        return replication.pollAnswer();
+    GrantedLeases leases() {
+        return leases;
     }
 
     boolean isLeading() {
@@ -136,6 +136,11 @@ final class CoordinatorHost implements Replication.Listener {
     @Override
     public void restore(ReplicatedState.Snapshot snapshot) {
         post(now -> coordinator.restore(snapshot, now));
+    }
+
+    @Override
+    public void pollAnswerChanged() {
+        leases.wake();
     }
 
     @Override

@@ -30,12 +30,17 @@ final class CoordinatorMetrics {
         this.reporter = reporter;
     }
 
-    static PrometheusRegistry register(FleetReporter reporter, RaftMember member, Traffic traffic) {
+    static PrometheusRegistry register(FleetReporter reporter, RaftMember member, Traffic traffic, GrantedLeases leases) {
         CoordinatorMetrics metrics = new CoordinatorMetrics(reporter);
         metrics.chain();
         metrics.replicas();
         metrics.cluster(member);
         metrics.work(traffic);
+        Metrics.gauge(
+                metrics.registry,
+                "tipfleet_coordinator_tip_leases",
+                "Fronts that have a lease on the tip from this node.",
+                leases::holders);
         return metrics.registry;
     }
 

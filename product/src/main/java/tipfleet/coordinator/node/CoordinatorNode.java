@@ -96,7 +96,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
         ApiClient api = resources.add(network.apiClient());
         FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api);
-        PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, traffic);
+        PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, traffic, host.leases());
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
         new AdminRoutes(host, moves, reporter, api)

@@ -52,8 +52,8 @@ final class FleetLinks {
         this.traffic = traffic;
         String self = host.member().group().self();
         PollPacing pacing = traffic.pollPacing;
-        this.replicaPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic, pacing.replicas);
-        this.gatewayPolls = new PollResponder(self, host::pollAnswer, host::isLeading, book, traffic, pacing.gateways);
+        this.replicaPolls = new PollResponder(self, host.leases(), host::isLeading, book, traffic, pacing.replicas);
+        this.gatewayPolls = new PollResponder(self, host.leases(), host::isLeading, book, traffic, pacing.gateways);
     }
 
     List<Service.Offer<?, ?>> offers() {

@@ -5,9 +5,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.poll.PollAnswer;
+import tipfleet.protocol.Outbox;
+import tipfleet.protocol.poll.LeaseGrantor;
+import tipfleet.protocol.poll.Poll;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.Downlink.ForPoller;
@@ -16,36 +17,44 @@ import tipfleet.runtime.net.LinkHandler;
 
 /**
  * Answers the fronts' polls, on the loop that carries each link. It asks nothing of the coordinator or of the log's thread.
- *
  */
-final class PollResponder implements LinkHandler<Long, ForPoller> {
+final class PollResponder implements LinkHandler<Poll, ForPoller> {
 
     private final String self;
-    private final Supplier<@Nullable PollAnswer> answer;
+    private final GrantedLeases leases;
     private final BooleanSupplier leading;
     private final AddressBook book;
     private final Traffic traffic;
     private final PollPacing.Fronts pacing;
     private final Map<Link<ForPoller>, Front> fronts = new ConcurrentHashMap<>();
 
-    private static final class Front {
+    private static final class Front implements Outbox<Long> {
+        final Link<ForPoller> link;
         long window = -1;
 
         @Nullable
         PollReply lastReply;
+
+        Front(Link<ForPoller> link) {
+            this.link = link;
+        }
+
+        @Override
+        public void send(Long recalledRank) {
+            link.send(new ForPoller(new ForPoller.Recall(recalledRank), List.of()));
+        }
     }
 
-    /** @param answer what this node may tell a poll at this moment; null while it must be silent */
     PollResponder(
             String self,
-            Supplier<@Nullable PollAnswer> answer,
+            GrantedLeases leases,
             BooleanSupplier leading,
             AddressBook book,
             Traffic traffic,
             PollPacing.Fronts pacing) {
         this.pacing = pacing;
         this.self = self;
-        this.answer = answer;
+        this.leases = leases;
         this.leading = leading;
         this.book = book;
         this.traffic = traffic;
@@ -53,19 +62,20 @@ final class PollResponder implements LinkHandler<Long, ForPoller> {
 
     @Override
     public void opened(Link<ForPoller> link) {
-        fronts.put(link, new Front());
+        fronts.put(link, new Front(link));
         link.send(new ForPoller(null, book.moves()));
     }
 
     @Override
-    public void received(Link<ForPoller> link, Long poll) {
+    public void received(Link<ForPoller> link, Poll poll) {
         traffic.polls.increment();
         Front front = Objects.requireNonNull(fronts.get(link));
         front.window = pacing.count(front.window);
-        PollReply reply = new PollReply(answer.get(), leading.getAsBoolean(), pacing.spacingNanos());
+        LeaseGrantor.Decision decision = leases.polled(front, poll);
+        PollReply reply = new PollReply(decision.answer(), leading.getAsBoolean(), pacing.spacingNanos(), leases.clock);
         boolean changed = !reply.equals(front.lastReply);
         front.lastReply = reply;
-        link.send(new ForPoller(new ForPoller.Reply(poll, changed ? self : null, changed ? reply : null), List.of()));
+        link.send(new ForPoller(new ForPoller.Reply(decision.receipt(), changed ? self : null, changed ? reply : null), List.of()));
     }
 
     @Override

@@ -31,6 +31,9 @@ public final class Replication {
 
         void restore(ReplicatedState.Snapshot snapshot);
 
+        /** {@link Replication#pollAnswer} has changed. */
+        void pollAnswerChanged();
+
         void elected(long term);
 
         void deposed();
@@ -179,6 +182,7 @@ public final class Replication {
             PollAnswer answer = started != null && speaks ? new PollAnswer(started, startNumbers) : null;
             if (!Objects.equals(answer, pollAnswer)) {
                 pollAnswer = answer;
+                listener.pollAnswerChanged();
             }
         }
     }

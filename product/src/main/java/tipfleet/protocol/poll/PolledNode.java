@@ -19,7 +19,7 @@ final class PolledNode {
     private long askedAt;
     private int unanswered;
     private long owingSince;
-    private long answered;
+    private PollReceipt receipt = new PollReceipt(0, 0, null);
     private PollReply reply = PollReply.SILENT;
 
     PolledNode(String name) {
@@ -28,7 +28,7 @@ final class PolledNode {
 
     void linkChanged(boolean open) {
         linked = open;
-        asked = answered;
+        asked = answered();
         unanswered = 0;
     }
 
@@ -43,12 +43,13 @@ final class PolledNode {
     }
 
     /** Returns whether its answer has changed. A reply that a later one has overtaken is ignored. */
-    boolean replied(long poll, PollReply latest, long now) {
-        if (poll <= answered) {
+    boolean replied(PollReceipt given, PollReply latest, long now) {
+        long poll = given.poll();
+        if (poll <= answered()) {
             return false;
         }
         boolean changed = !Objects.equals(latest.answer(), reply.answer());
-        answered = poll;
+        receipt = given;
         reply = latest;
         unanswered = Math.clamp(asked - poll, 0, Math.max(0, unanswered - 1));
         owingSince = now;
@@ -62,7 +63,7 @@ final class PolledNode {
 
     /** What it has asked for, if it is among those that answer the latest polls. */
     long wantedSpacing(long poll) {
-        return poll - answered <= MOST_UNANSWERED ? reply.spacingNanos() : 0;
+        return poll - answered() <= MOST_UNANSWERED ? reply.spacingNanos() : 0;
     }
 
     boolean leads() {
@@ -71,7 +72,17 @@ final class PolledNode {
 
     /** The newest poll that it has replied to. */
     long answered() {
-        return answered;
+        return receipt.poll();
+    }
+
+    /** When that poll was sent, if the node granted it a lease. */
+    @Nullable
+    Long leaseFrom() {
+        return receipt.leaseFrom();
+    }
+
+    long machine() {
+        return reply.clock().machine();
     }
 
     @Nullable

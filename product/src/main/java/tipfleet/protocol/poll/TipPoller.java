@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 
 /**
- * A front's polls. It polls only while some request waits, and one poll serves every request that arrived before it.
- * The clock decides when to ask and when to give up, and never which tip is proved.
+ * Proves the tip to a front's requests. One poll serves every request that arrived before it, and needs no clock.
  *
  * <pre>
  *   poll 7 sent     request arrives     7 proves T0     poll 8 sent     8 proves T1
@@ -20,7 +19,11 @@ import tipfleet.protocol.Timing;
  * <p>The request must wait for poll 8. The nodes may have answered poll 7 before T1 started, and the client may have
  * had T1 from another front before it sent the request.
  *
- * <p>One thread calls every method, and then arranges a {@link #tick} at {@link #nextDeadlineNanos}.
+ * <p>A front that has a {@link ClockWitness} also asks for a {@link TipLease} with each poll. Under the lease, a question to any
+ * witness does what a poll would, and the two are numbered in one series. Requests go back to polls while the tip changes,
+ * and when no witness has replied within {@link #PATIENCE}.
+ *
+ * <p>Calls must not overlap. After each, the host arranges a {@link #tick} at {@link #nextDeadlineNanos}.
  */
 public final class TipPoller {
     /** Long enough to ride out a stall or an election, and short enough to leave the client time for another front. */
@@ -37,10 +40,10 @@ public final class TipPoller {
 
     /** What a poller asks of its host. No method may block, or call the poller before returning. */
     public interface Host {
-        /** Requests that arrive from now on need a later poll than this. Every thread must see that on return. */
+        /** Requests that arrive from now on need a later number than this. Every thread must see that on return. */
         void pollBegins(long poll);
 
-        void ask(String node, long poll);
+        void ask(String node, Poll poll);
 
         /** Each result covers more tickets than the last. */
         void decided(PollResult result);
@@ -50,18 +53,24 @@ public final class TipPoller {
 
     private final Host host;
     private final List<PolledNode> nodes;
+    private final LeaseHolder lease;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
-
     private List<AgreeingNodes> majorities = List.of();
     private long spacing = LEAST_SPACING;
+
+    /** The number of the last poll or question. */
     private long sent;
-    private long sentAt = Timing.LONG_AGO;
+
+    private Poll poll = new Poll(0, null);
+    private long polledAt = Timing.LONG_AGO;
+    private long questionedAt = Timing.LONG_AGO;
     private long decided;
     private long deadline = Timing.NEVER;
 
-    public TipPoller(Collection<String> nodeNames, Host host) {
+    public TipPoller(Collection<String> nodeNames, long machine, Host host) {
         this.host = host;
         this.nodes = nodeNames.stream().map(PolledNode::new).toList();
+        this.lease = new LeaseHolder(machine, PATIENCE);
     }
 
     /** The ticket of a request that arrives now. */
@@ -69,12 +78,16 @@ public final class TipPoller {
         return sent + 1;
     }
 
-    /** Some request has this ticket. A result will cover it within {@link #MAX_WAIT}, if none has yet. */
+    /**
+     * Some request has this ticket. A result will cover it within {@link #MAX_WAIT}, if none has yet. Nothing is sent before
+     * the next tick, since the request's own call to a replica may bring its proof.
+     */
     public void want(long ticket, long now) {
         if (ticket > wanted()) {
             waiting.add(new Waiting(ticket, now));
         }
-        tick(now);
+        lease.requestArrived(now);
+        deadline = Math.min(deadline, Math.min(nextPollAt(now), nextQuestionAt(now)));
     }
 
     public void linkChanged(String node, boolean open, long now) {
@@ -83,41 +96,75 @@ public final class TipPoller {
     }
 
     /** The reply must be to a poll of this poller, and not to one of an earlier process at the same address. */
-    public void replied(String node, long poll, PollReply reply, long now) {
-        if (named(node).replied(poll, reply, now)) {
+    public void replied(String node, PollReceipt receipt, PollReply reply, long now) {
+        if (named(node).replied(receipt, reply, now)) {
             majorities = AgreeingNodes.among(nodes);
         }
         boolean needsLeader = !followersSuffice(now);
         spacing = LEAST_SPACING;
         for (PolledNode each : nodes) {
-            spacing = Math.max(spacing, each.leads() && !needsLeader ? 0 : each.wantedSpacing(sent));
+            spacing = Math.max(spacing, each.leads() && !needsLeader ? 0 : each.wantedSpacing(poll.number()));
         }
         spacing = Math.min(spacing, MOST_SPACING);
         for (AgreeingNodes majority : majorities) {
-            decide(majority.poll(), majority.tip());
+            lease.agreed(majority);
+            decide(new PollResult(majority.poll(), majority.tip()));
         }
         tick(now);
     }
 
-    public void tick(long now) {
-        if (!waiting.isEmpty() && now >= nextPollAt()) {
-            sentAt = now;
+    /** A node wants its lease on the tip of this rank back. */
+    public void recalled(long rank, long now) {
+        lease.recalled(rank);
+        tick(now);
+    }
+
+    public void addWitness(ClockWitness witness) {
+        lease.add(witness);
+    }
+
+    public void removeWitness(ClockWitness witness) {
+        lease.remove(witness);
+    }
+
+    /** Numbers a message that is about to go to a witness. It sends nothing, and brings no deadline forward. */
+    public long question(ClockWitness to, long now) {
+        if (lease.isPromising(to, now)) {
+            questionedAt = now;
             host.pollBegins(++sent);
         }
+        return sent;
+    }
+
+    /** The witness read its clock after it had received that question. It sends nothing, and brings no deadline forward. */
+    public void witnessed(ClockWitness from, long question, long reading, long now) {
+        TipId tip = lease.heard(from, reading, poll.number(), now);
+        if (tip != null) {
+            decide(new PollResult(question, tip, true));
+        }
+    }
+
+    public void tick(long now) {
+        boolean renews = now >= lease.nextRenewalAt(spacing);
+        if (renews || now >= nextPollAt(now)) {
+            polledAt = now;
+            host.pollBegins(++sent);
+            poll = new Poll(sent, lease.request(now));
+        }
+        if (now >= nextQuestionAt(now)) {
+            questionedAt = now;
+            lease.askWitness(now);
+        }
         // A ticket is refused only once its poll has begun, or later requests would be handed the same refusal.
-        while (!waiting.isEmpty()
-                && waiting.getFirst().ticket() <= sent
-                && now >= waiting.getFirst().since() + MAX_WAIT) {
-            decide(waiting.getFirst().ticket(), null);
+        while (isPolling() && now >= waiting.getFirst().since() + MAX_WAIT) {
+            decide(new PollResult(waiting.getFirst().ticket(), null));
         }
-        if (waiting.isEmpty()) {
-            deadline = Timing.NEVER;
-            return;
+        if (renews || isPolling()) {
+            ask(renews, now);
         }
-        deadline = nextPollAt();
-        if (waiting.getFirst().ticket() <= sent) {
-            ask(now);
-            deadline = now < sentAt + PATIENCE ? Math.min(deadline, sentAt + PATIENCE) : deadline;
+        deadline = Math.min(lease.nextRenewalAt(spacing), Math.min(nextPollAt(now), nextQuestionAt(now)));
+        if (isPolling() && now < polledAt + PATIENCE) {
+            deadline = Math.min(deadline, polledAt + PATIENCE);
         }
     }
 
@@ -129,17 +176,29 @@ public final class TipPoller {
         return waiting.isEmpty() ? decided : waiting.getLast().ticket();
     }
 
-    private long nextPollAt() {
-        return sentAt + (wanted() > sent ? spacing : Math.max(spacing, PATIENCE));
+    private boolean isPolling() {
+        return !waiting.isEmpty() && waiting.getFirst().ticket() <= poll.number();
+    }
+
+    private long nextPollAt(long now) {
+        if (waiting.isEmpty()) {
+            return Timing.NEVER;
+        }
+        long at = polledAt + (wanted() > poll.number() ? spacing : Math.max(spacing, PATIENCE));
+        return lease.isUsable(now) ? Math.max(at, waiting.getFirst().since() + PATIENCE) : at;
+    }
+
+    private long nextQuestionAt(long now) {
+        return wanted() > sent && lease.isUsable(now) ? questionedAt + LEAST_SPACING : Timing.NEVER;
     }
 
     /** While the nodes have room, all are asked. A proof then takes the second reply of three, which hides one node's stall. */
-    private void ask(long now) {
-        boolean spareLeader = spacing > LEAST_SPACING && followersSuffice(now);
+    private void ask(boolean all, long now) {
+        boolean spareLeader = !all && spacing > LEAST_SPACING && followersSuffice(now);
         for (PolledNode node : nodes) {
-            if (node.mayAsk(sent, now) && !(spareLeader && node.leads())) {
-                node.asked(sent, now);
-                host.ask(node.name, sent);
+            if (node.mayAsk(poll.number(), now) && !(spareLeader && node.leads())) {
+                node.asked(poll.number(), now);
+                host.ask(node.name, poll);
             }
         }
     }
@@ -153,15 +212,14 @@ public final class TipPoller {
         return false;
     }
 
-    private void decide(long poll, @Nullable TipId tip) {
-        if (poll <= decided) {
-            return;
+    private void decide(PollResult result) {
+        if (result.covers(decided + 1)) {
+            decided = result.poll();
+            while (!waiting.isEmpty() && result.covers(waiting.getFirst().ticket())) {
+                waiting.removeFirst();
+            }
+            host.decided(result);
         }
-        decided = poll;
-        while (!waiting.isEmpty() && waiting.getFirst().ticket() <= poll) {
-            waiting.removeFirst();
-        }
-        host.decided(new PollResult(poll, tip));
     }
 
     private PolledNode named(String name) {

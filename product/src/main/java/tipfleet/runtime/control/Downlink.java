@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
+import tipfleet.protocol.poll.PollReceipt;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.roster.LoadStretch;
 import tipfleet.protocol.roster.RosterUpdate;
@@ -23,9 +24,13 @@ public interface Downlink<M> {
 
     record ForLoad(@Nullable LoadStretch message, List<Move> moves) implements Downlink<LoadStretch> {}
 
-    record ForPoller(@Nullable Reply message, List<Move> moves) implements Downlink<ForPoller.Reply> {
-        /** Nearly every reply repeats the last on its link, and then only the poll's number is given. */
-        public record Reply(
-                long poll, @Nullable String node, @Nullable PollReply changed) {}
+    record ForPoller(@Nullable Message message, List<Move> moves) implements Downlink<ForPoller.Message> {
+        public sealed interface Message {}
+
+        /** Nearly every reply repeats the last on its link, and then only the receipt is given. */
+        public record Reply(PollReceipt receipt, @Nullable String node, @Nullable PollReply changed) implements Message {}
+
+        /** Asks for the lease on the tip of this rank back. */
+        public record Recall(long rank) implements Message {}
     }
 }

@@ -10,11 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.poll.ClockId;
+import tipfleet.protocol.poll.Poll;
+import tipfleet.protocol.poll.PollReceipt;
+import tipfleet.protocol.poll.ClockWitness;
+import tipfleet.runtime.os.Machine;
+import java.util.function.LongConsumer;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipPoller;
@@ -31,10 +36,10 @@ import tipfleet.runtime.os.MonotonicClock;
 /**
  * Runs a process's {@link TipPoller} over links to every coordinator node. Any thread may use it.
  *
- * <p>A request takes a {@link #ticket} once it has arrived, and waits until the {@link #latest} result covers it. Neither
- * call allocates, and only the first ticket for each poll wakes the polling loop.
+ * <p>A request takes a {@link #ticket} once it has arrived, and waits until the {@link #latest} result covers it. Only the
+ * first ticket of each number takes the poller's lock. The polling loop does all the sending.
  */
-public final class TipPolls implements AutoCloseable {
+public final class TipPolls implements Witnesses, AutoCloseable {
     /**
      * Replicas behind gateways never poll, and pings on their links were a third of their control packets. So these links are
      * nearly silent, and one that owes a reply for too long is dialled afresh, since TCP backs off for minutes after a partition.
@@ -44,34 +49,43 @@ public final class TipPolls implements AutoCloseable {
     private static final long REDIAL_AFTER = 3 * Timing.SECOND;
 
     /**
-     * A poll is just its number. Each node spaces the polls of one service by the number of fronts that use it, so a
+     * Each node spaces the polls of one service by the number of fronts that use it, so a
      * monitor that asks every replica directly does not slow the gateways down.
      */
-    public static final Service<Long, ForPoller> REPLICA_SERVICE = service("replica-poll/1");
+    public static final Service<Poll, ForPoller> REPLICA_SERVICE = service("replica-poll/2");
 
-    public static final Service<Long, ForPoller> GATEWAY_SERVICE = service("gateway-poll/1");
+    public static final Service<Poll, ForPoller> GATEWAY_SERVICE = service("gateway-poll/2");
 
     private static final Logger LOG = LoggerFactory.getLogger(TipPolls.class);
+
+    /** Hears the nodes' clocks, on the polling loop. */
+    public interface ClockListener {
+        void heard(String node, ClockId clock, PollReceipt receipt);
+    }
 
     private final EventLoop loop;
     private final AddressBook book;
     private final SeatDialers dialers;
+
+    /** Guarded by this. */
     private final TipPoller poller;
+
     private final DeadlineTimer timer;
     private final Map<String, Replies> links = new HashMap<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final AtomicLong wanted = new AtomicLong();
     private final Runnable wake;
 
+    private volatile ClockListener clocks = (_, _, _) -> {};
+    private volatile long wanted;
     private volatile long nextPoll = 1;
     private volatile PollResult latest = PollResult.NONE;
 
-    private TipPolls(Network network, EventLoop loop, Seats seats, Service<Long, ForPoller> service) {
+    private TipPolls(Network network, EventLoop loop, Seats seats, Service<Poll, ForPoller> service) {
         this.loop = loop;
         book = new AddressBook(seats);
-        poller = new TipPoller(book.seats(), new Host());
-        timer = new DeadlineTimer(loop, poller::nextDeadlineNanos, poller::tick);
-        wake = Lifecycle.orCrash(() -> timer.run(now -> poller.want(wanted.get(), now)));
+        poller = new TipPoller(book.seats(), Machine.ID, new Host());
+        timer = new DeadlineTimer(loop, this::nextDeadlineNanos, this::tick);
+        wake = Lifecycle.orCrash(() -> timer.run(_ -> {}));
         dialers = new SeatDialers(
                 book,
                 book.seats(),
@@ -90,19 +104,48 @@ public final class TipPolls implements AutoCloseable {
     /** A ticket for every request that has arrived by now. A result will cover it within {@link TipPoller#MAX_WAIT}. */
     public long ticket() {
         long ticket = nextPoll;
-        if (wanted.get() < ticket && wanted.getAndAccumulate(ticket, Math::max) < ticket && !loop.isShuttingDown()) {
+        if (wanted < ticket && want(ticket) && !loop.isShuttingDown()) {
             loop.execute(wake);
         }
         return ticket;
+    }
+
+    /** The number of a poll that has not been sent yet. Unlike {@link #ticket}, it causes none. */
+    public long nextPoll() {
+        return nextPoll;
     }
 
     public PollResult latest() {
         return latest;
     }
 
-    /** The listener runs on the polling loop after each change of {@link #latest}, and must not block. */
+    /** The listener runs after each change of {@link #latest}, on the polling loop or a witness's, and must not block. */
     public void onResult(Runnable listener) {
         listeners.add(listener);
+    }
+
+    public void onClock(ClockListener listener) {
+        clocks = listener;
+    }
+
+    @Override
+    public synchronized void add(ClockWitness witness) {
+        poller.addWitness(witness);
+    }
+
+    @Override
+    public synchronized void remove(ClockWitness witness) {
+        poller.removeWitness(witness);
+    }
+
+    @Override
+    public synchronized long question(ClockWitness to) {
+        return poller.question(to, MonotonicClock.nanos());
+    }
+
+    @Override
+    public synchronized void heard(ClockWitness from, long question, long reading) {
+        poller.witnessed(from, question, reading, MonotonicClock.nanos());
     }
 
     @Override
@@ -110,10 +153,34 @@ public final class TipPolls implements AutoCloseable {
         dialers.close();
     }
 
-    private static Service<Long, ForPoller> service(String name) {
-        return Service.of(name, Long.class, ForPoller.class, 1 << 16)
+    private static Service<Poll, ForPoller> service(String name) {
+        return Service.of(name, Poll.class, ForPoller.class, 1 << 16)
                 .pingedEvery(PING_INTERVAL)
                 .dialledBy(REPLICA, GATEWAY, COORDINATOR);
+    }
+
+    /** Returns whether the next tick has come forward. */
+    private synchronized boolean want(long ticket) {
+        long before = poller.nextDeadlineNanos();
+        wanted = Math.max(wanted, ticket);
+        poller.want(ticket, MonotonicClock.nanos());
+        return poller.nextDeadlineNanos() < before;
+    }
+
+    private synchronized long nextDeadlineNanos() {
+        return poller.nextDeadlineNanos();
+    }
+
+    private synchronized void tick(long now) {
+        poller.tick(now);
+    }
+
+    private void run(LongConsumer event) {
+        timer.run(now -> {
+            synchronized (this) {
+                event.accept(now);
+            }
+        });
     }
 
     private TipPolls dial() {
@@ -128,7 +195,7 @@ public final class TipPolls implements AutoCloseable {
         }
 
         @Override
-        public void ask(String node, long poll) {
+        public void ask(String node, Poll poll) {
             Replies replies = links.get(node);
             if (replies != null) {
                 replies.ask(poll);
@@ -143,9 +210,9 @@ public final class TipPolls implements AutoCloseable {
     }
 
     /** Hears the node at one address. It has one link at a time, on which the first reply is given in full. */
-    private final class Replies implements LinkHandler<ForPoller, Long> {
+    private final class Replies implements LinkHandler<ForPoller, Poll> {
         private final String seat;
-        private @Nullable Link<Long> link;
+        private @Nullable Link<Poll> link;
         private @Nullable PollReply lastReply;
         private long owingSince = Timing.NEVER;
 
@@ -153,7 +220,7 @@ public final class TipPolls implements AutoCloseable {
             this.seat = seat;
         }
 
-        void ask(long poll) {
+        void ask(Poll poll) {
             long now = MonotonicClock.nanos();
             owingSince = Math.min(owingSince, now);
             if (link != null && now - owingSince < REDIAL_AFTER) {
@@ -165,37 +232,45 @@ public final class TipPolls implements AutoCloseable {
         }
 
         @Override
-        public void opened(Link<Long> opened) {
+        public void opened(Link<Poll> opened) {
             link = opened;
             lastReply = null;
             owingSince = Timing.NEVER;
             links.put(seat, this);
-            timer.run(now -> poller.linkChanged(seat, true, now));
+            run(now -> poller.linkChanged(seat, true, now));
         }
 
         @Override
-        public void received(Link<Long> from, ForPoller downlink) {
-            ForPoller.Reply message = downlink.message();
-            if (message == null) {
-                if (book.learn(downlink.moves())) {
-                    dialers.refresh();
+        public void received(Link<Poll> from, ForPoller downlink) {
+            switch (downlink.message()) {
+                case ForPoller.Reply reply -> replied(reply);
+                case ForPoller.Recall recall -> run(now -> poller.recalled(recall.rank(), now));
+                case null -> {
+                    if (book.learn(downlink.moves())) {
+                        dialers.refresh();
+                    }
                 }
-                return;
             }
+        }
+
+        @Override
+        public void closed(Link<Poll> closed) {
+            if (links.remove(seat, this)) {
+                run(now -> poller.linkChanged(seat, false, now));
+            }
+        }
+
+        private void replied(ForPoller.Reply message) {
             if (message.changed() != null) {
                 lastReply = seat.equals(message.node()) ? message.changed() : misplaced(message.node());
             }
             PollReply reply = lastReply;
             owingSince = Timing.NEVER;
             if (reply != null && equals(links.get(seat))) {
-                timer.run(now -> poller.replied(seat, message.poll(), reply, now));
-            }
-        }
-
-        @Override
-        public void closed(Link<Long> closed) {
-            if (links.remove(seat, this)) {
-                timer.run(now -> poller.linkChanged(seat, false, now));
+                run(now -> poller.replied(seat, message.receipt(), reply, now));
+                if (!reply.equals(PollReply.SILENT)) {
+                    clocks.heard(seat, reply.clock(), message.receipt());
+                }
             }
         }
 

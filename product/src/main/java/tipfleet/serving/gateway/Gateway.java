@@ -50,7 +50,7 @@ public final class Gateway implements AutoCloseable {
     public Gateway(
             GatewaySettings settings, Network network, TipProofs polls, Extensions extensions, EventLoopGroup loops) {
         this.settings = settings;
-        replicas = new ReplicaSet(network);
+        replicas = new ReplicaSet(network, polls.witnesses());
         var registry = new PrometheusRegistry();
         network.describeIn(registry);
         var metrics = new GatewayMetrics(registry, replicas, forwarders);
@@ -108,7 +108,7 @@ public final class Gateway implements AutoCloseable {
         replicas.close();
     }
 
-    /** Runs on the polling loop. */
+    /** Calls never overlap. */
     private void announce(PollResult result) {
         if (!Objects.equals(result.tip(), announced.tip())) {
             announced = result;

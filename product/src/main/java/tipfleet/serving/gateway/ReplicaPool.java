@@ -127,7 +127,7 @@ final class ReplicaPool implements AutoCloseable {
                 .distinct()
                 .map(replica -> old.containsKey(replica)
                         ? old.remove(replica)
-                        : new ReplicaLink(set.network, pacer, replica, set.largeAnswers))
+                        : new ReplicaLink(set.network, pacer, replica, set.largeAnswers, set.witnesses))
                 .toList();
         retiring.addAll(old.values());
     }

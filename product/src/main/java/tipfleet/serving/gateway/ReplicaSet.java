@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.runtime.control.Witnesses;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,6 +31,7 @@ final class ReplicaSet implements AutoCloseable {
     private static final long ARRIVING_BYTES = 192 << 20;
 
     final Network network;
+    final Witnesses witnesses;
     final ByteBudget largeAnswers = new ByteBudget(ARRIVING_BYTES);
 
     private final List<ReplicaPool> pools = new CopyOnWriteArrayList<>();
@@ -47,7 +49,8 @@ final class ReplicaSet implements AutoCloseable {
     private LoadStretch dealtStretch = LoadStretch.WHOLE;
     private long dealtNanos = System.nanoTime();
 
-    ReplicaSet(Network network) {
+    ReplicaSet(Network network, Witnesses witnesses) {
+        this.witnesses = witnesses;
         this.network = network;
         dealing.scheduleWithFixedDelay(Lifecycle.orCrash(this::refresh), 0, REFRESH_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.runtime.control.Witnesses;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.runtime.control.TipPolls;
 
@@ -11,8 +12,17 @@ public interface TipProofs {
 
     void onResult(Runnable listener);
 
-    static TipProofs of(TipPolls polls) {
+    /** Where the gateway's links take their replicas' clocks. */
+    Witnesses witnesses();
+
+    /** @param leases whether to prove the tip by a lease when it can, and not by a poll for every read */
+    static TipProofs of(TipPolls polls, boolean leases) {
         return new TipProofs() {
+            @Override
+            public Witnesses witnesses() {
+                return leases ? polls : Witnesses.UNUSED;
+            }
+
             @Override
             public long ticket() {
                 return polls.ticket();

@@ -1,5 +1,7 @@
 package tipfleet.serving.link;
 
+import tipfleet.runtime.os.Machine;
+import tipfleet.runtime.os.MonotonicClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -61,6 +63,8 @@ final class GatewayLink extends LinkFrames.Reader {
     private boolean flushDue;
     private boolean pieceDue;
     private boolean statusDue;
+    private boolean clockDue;
+    private long question;
     private @Nullable ReplicaStatus said;
     private boolean draining;
     private int ticks;
@@ -79,12 +83,17 @@ final class GatewayLink extends LinkFrames.Reader {
         channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS, TimeUnit.SECONDS), link);
         int start = LinkFrames.begin(link.out(), LinkFrames.NAME);
         LinkFrames.writeText(link.out(), replica.replicaId);
+        link.out().writeLong(Machine.ID);
         link.endFrame(start);
     }
 
     @Override
     void received(byte type, ByteBuf fields) {
         switch (type) {
+            case LinkFrames.QUESTION -> {
+                question = fields.readLong();
+                clockDue = true;
+            }
             case LinkFrames.TIP -> {
                 epoch = fields.readLong();
                 block = LinkFrames.readHash(fields);
@@ -248,6 +257,11 @@ final class GatewayLink extends LinkFrames.Reader {
 
     private ChannelFuture write() {
         ByteBuf whole = out();
+        if (clockDue) {
+            clockDue = false;
+            int start = LinkFrames.begin(whole, LinkFrames.CLOCK);
+            LinkFrames.end(whole.writeLong(question).writeLong(MonotonicClock.nanos()), start);
+        }
         batch = null;
         return channel.writeAndFlush(whole);
     }

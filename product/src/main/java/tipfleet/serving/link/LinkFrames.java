@@ -15,11 +15,13 @@ import tipfleet.runtime.net.ChannelFailures;
  * one fleet. Then each sends frames: a length of 4 bytes, a type, and these fields. A text has a length of 2 bytes.
  *
  * <pre>
- * gateway  TIP      epoch[8] hash[32]                   the calls that follow are answered from this block
+ * gateway  QUESTION number[8]                           begins each write; asks for a CLOCK with the replica's next
+ *          TIP      epoch[8] hash[32]                   the calls that follow are answered from this block
  *          CALL     id[4] isRpc[1] target position body
  *          CANCEL   id[4]
  *          PING                                         asks for a STATUS
- * replica  NAME     id                                  its first frame
+ * replica  NAME     id machine[8]                       its first frame
+ *          CLOCK    question[8] reading[8]              for the gateway's lease: see ClockWitness
  *          STATUS   ready[1] ledgerLost[1] ticks[1]     also whenever it changes; see PacketRate
  *          ANSWER   id[4] status[2] namesTip[1] length[4] the body, unless it is longer than a piece
  *          PIECE    id[4] more of the body
@@ -29,7 +31,7 @@ import tipfleet.runtime.net.ChannelFailures;
  */
 final class LinkFrames {
     /** Names the format and its version, both as the HTTP upgrade and as the handshake's service. */
-    static final String PROTOCOL = "tipfleet-link/1";
+    static final String PROTOCOL = "tipfleet-link/2";
 
     static final byte TIP = 1;
     static final byte CALL = 2;
@@ -41,6 +43,8 @@ final class LinkFrames {
     static final byte PIECE = 8;
     static final byte REFUSED = 9;
     static final byte COSTLY = 10;
+    static final byte QUESTION = 11;
+    static final byte CLOCK = 12;
 
     /** Far more than the largest request body, or a piece. */
     private static final int MAX_FRAME_BYTES = 16 << 20;

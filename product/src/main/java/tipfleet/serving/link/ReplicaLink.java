@@ -1,5 +1,6 @@
 package tipfleet.serving.link;
 
+import tipfleet.runtime.control.Witnesses;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -73,6 +74,7 @@ public final class ReplicaLink implements AutoCloseable {
     private final Endpoint endpoint;
     private final LinkPacer pacer;
     private final ByteBudget largeAnswers;
+    private final LinkWitness witness;
     private final Dialer dialer;
     private final long createdNanos = System.nanoTime();
     private final Backlog backlog = new Backlog();
@@ -104,9 +106,10 @@ public final class ReplicaLink implements AutoCloseable {
     private long waitingNanos = NOT_WAITING;
 
     /** @param largeAnswers bounds those that are arriving, over all links */
-    public ReplicaLink(Network network, LinkPacer pacer, Endpoint endpoint, ByteBudget largeAnswers) {
+    public ReplicaLink(Network network, LinkPacer pacer, Endpoint endpoint, ByteBudget largeAnswers, Witnesses witnesses) {
         this.endpoint = endpoint;
         this.pacer = pacer;
+        this.witness = new LinkWitness(witnesses, pacer.loop, this::askForReply);
         this.largeAnswers = largeAnswers;
         dialer = network.dialUpgraded(
                 pacer.loop,
@@ -234,9 +237,15 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     private void ping() {
-        if (channel != null && !pinging) {
+        if (!pinging) {
+            askForReply();
+        }
+    }
+
+    private void askForReply() {
+        if (channel != null) {
+            pingedId = pinging ? pingedId : lastId;
             pinging = true;
-            pingedId = lastId;
             owesReply = true;
             ByteBuf out = out(channel);
             LinkFrames.end(out, LinkFrames.begin(out, LinkFrames.PING));
@@ -247,6 +256,7 @@ public final class ReplicaLink implements AutoCloseable {
     private ByteBuf out(Channel open) {
         if (batch == null) {
             batch = open.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+            LinkWitness.beginWrite(batch);
         }
         return batch;
     }
@@ -288,6 +298,7 @@ public final class ReplicaLink implements AutoCloseable {
             waitingNanos = nowNanos;
         }
         owesReply = false;
+        witness.endWrite(whole);
         to.writeAndFlush(whole, to.voidPromise());
         return true;
     }
@@ -312,6 +323,7 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     private void closed() {
+        witness.closed();
         ReferenceCountUtil.release(batch);
         batch = null;
         channel = null;
@@ -343,7 +355,11 @@ public final class ReplicaLink implements AutoCloseable {
         @Override
         void received(byte type, ByteBuf fields) {
             switch (type) {
-                case LinkFrames.NAME -> replicaId = LinkFrames.readText(fields);
+                case LinkFrames.NAME -> {
+                    replicaId = LinkFrames.readText(fields);
+                    witness.opened(fields.readLong());
+                }
+                case LinkFrames.CLOCK -> witness.heard(fields);
                 case LinkFrames.STATUS -> told(ReplicaStatus.read(fields));
                 case LinkFrames.ANSWER -> answer(fields.readInt(), fields);
                 case LinkFrames.COSTLY -> {

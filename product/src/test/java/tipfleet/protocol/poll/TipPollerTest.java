@@ -20,7 +20,7 @@ class TipPollerTest implements TipPoller.Host {
     private static final TipId T0 = new TipId(1, 5, 10, new Hash(1, 0, 0, 0));
     private static final TipId T1 = new TipId(1, 6, 11, new Hash(2, 0, 0, 0));
 
-    private final TipPoller poller = new TipPoller(List.of("A", "B", "C"), this);
+    private final TipPoller poller = new TipPoller(List.of("A", "B", "C"), 1, this);
     private final List<String> asked = new ArrayList<>();
     private final List<PollResult> results = new ArrayList<>();
     private long now;
@@ -120,8 +120,8 @@ class TipPollerTest implements TipPoller.Host {
     @Test
     void aNodeThatAnotherKnowsToBeReplacedCountsForNothing() {
         long ticket = request();
-        poller.replied("A", ticket, answer(T0, StartNumbers.NONE.with("B", 9), false), now);
-        poller.replied("B", ticket, answer(T0, StartNumbers.NONE.with("B", 4), false), now);
+        poller.replied("A", receipt(ticket), answer(T0, StartNumbers.NONE.with("B", 9), false), now);
+        poller.replied("B", receipt(ticket), answer(T0, StartNumbers.NONE.with("B", 4), false), now);
 
         assertThat(results).isEmpty();
     }
@@ -154,15 +154,20 @@ class TipPollerTest implements TipPoller.Host {
     private long request() {
         long ticket = poller.ticket();
         poller.want(ticket, now);
+        poller.tick(now);
         return ticket;
     }
 
     private void reply(String node, long poll, TipId tip) {
-        poller.replied(node, poll, answer(tip, StartNumbers.NONE, node.equals("C")), now);
+        poller.replied(node, receipt(poll), answer(tip, StartNumbers.NONE, node.equals("C")), now);
+    }
+
+    private static PollReceipt receipt(long poll) {
+        return new PollReceipt(poll, 0, null);
     }
 
     private PollReply answer(TipId tip, StartNumbers numbers, boolean leading) {
-        return new PollReply(new PollAnswer(tip, numbers), leading, 1_000 * spacingMicros);
+        return new PollReply(new PollAnswer(tip, numbers), leading, 1_000 * spacingMicros, ClockId.UNKNOWN);
     }
 
     private void runFor(long nanos) {
@@ -180,11 +185,11 @@ class TipPollerTest implements TipPoller.Host {
     }
 
     @Override
-    public void ask(String node, long poll) {
-        assertThat(poll)
+    public void ask(String node, Poll poll) {
+        assertThat(poll.number())
                 .as("a poll that later requests could still take tickets for")
                 .isEqualTo(begun);
-        asked.add(node + poll);
+        asked.add(node + poll.number());
     }
 
     @Override

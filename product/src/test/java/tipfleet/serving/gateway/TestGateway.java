@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.runtime.control.Witnesses;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
@@ -75,6 +76,11 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                 .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @Override
+    public Witnesses witnesses() {
+        return Witnesses.UNUSED;
     }
 
     @Override
