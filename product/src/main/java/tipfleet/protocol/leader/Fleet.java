@@ -87,6 +87,12 @@ final class Fleet {
         return member;
     }
 
+    /** Frees its id. */
+    void remove(Member member, long now) {
+        move(member, GONE, now);
+        members.remove(member.id);
+    }
+
     /** Puts a member that has just been heard from where its report says that it belongs. */
     void place(Member member, long now) {
         census.recount(member, log.chain().lastFork());
@@ -146,13 +152,10 @@ final class Fleet {
         }
         long next = Timing.NEVER;
         for (Member member : List.copyOf(members.values())) {
-            if (now >= member.silentAt()) {
-                move(member, GONE, now);
-            }
-            if (member.state != GONE) {
-                next = Math.min(next, member.silentAt());
+            if (member.state == GONE || now >= member.silentAt()) {
+                remove(member, now);
             } else {
-                members.remove(member.id);
+                next = Math.min(next, member.silentAt());
             }
         }
         nextSweepAt = Math.max(next, now + SWEEP_SPACING);

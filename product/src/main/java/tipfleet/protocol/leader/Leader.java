@@ -46,8 +46,16 @@ final class Leader {
     void renewed(Outbox<ToReplica> link, ToCoordinator.Renewal renewal, long now) {
         Member member = fleet.find(renewal.replica());
         if (member != null && member.incarnation != renewal.incarnation()) {
-            link.send(new ToReplica.NameInUse(term));
-            return;
+            if (member.link != null) {
+                link.send(new ToReplica.NameInUse(term));
+                return;
+            }
+            // Known only from the log. If it were alive, it would have answered this term's announcement at once.
+            if (now - member.heardStamp < Timing.RENEWAL_INTERVAL) {
+                return;
+            }
+            fleet.remove(member, now);
+            member = null;
         }
         boolean thisTerm = renewal.term() == term;
         if (member != null && thisTerm && renewal.number() <= member.lastRenewal) {

@@ -1,5 +1,6 @@
 package tipfleet.protocol.leader;
 
+import tipfleet.protocol.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
@@ -195,6 +196,25 @@ class CoordinatorTest implements Effects {
 
         assertThat(twin.inbox.messages).last().isEqualTo(new ToReplica.NameInUse(TERM));
         assertThat(twinFeed.messages).containsExactly(new ToFeed.Leading(TERM), new ToFeed.NameInUse(TERM));
+    }
+
+    @Test
+    void afterARestartOfTheFleetAReplicaGetsItsNameWithoutBeingTakenForATwin() {
+        term = Terms.of(1, 2);
+        coordinator.elected(term);
+        settle();
+        ScriptedReplica restarted = new ScriptedReplica("first", 8);
+        ScriptedReplica twin = new ScriptedReplica("second", 9);
+
+        restarted.renew(false);
+        twin.renew(false);
+        second.renew(false);
+        pass(Timing.RENEWAL_INTERVAL);
+        restarted.renew(false);
+        twin.renew(false);
+
+        assertThat(restarted.inbox.messages).isNotEmpty().allMatch(ToReplica.Grant.class::isInstance);
+        assertThat(twin.inbox.messages).containsExactly(new ToReplica.NameInUse(term));
     }
 
     @Test
