@@ -98,8 +98,9 @@ final class GatewayCommand implements Callable<Integer> {
     // round trip and its stalls to every read. See journal/leases.md.
     @Option(
             names = "--polls-only",
-            description = "Take no lease, and poll the coordinator for every read. Slower, but it trusts no clock at all:"
-                    + " use it if this gateway and a replica may be virtual machines that are frozen together.")
+            description =
+                    "Take no lease, and poll the coordinator for every read. Slower, but it trusts no clock at all:"
+                            + " use it if this gateway and a replica may be virtual machines that are frozen together.")
     private boolean pollsOnly;
 
     @Override
@@ -122,7 +123,8 @@ final class GatewayCommand implements Callable<Integer> {
             var extensions = new Gateway.Extensions(
                     (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
                     List.of(new WebSocketUpgrade()));
-            Gateway gateway = open.add(new Gateway(settings, network, TipProofs.of(polls, !pollsOnly), extensions, group));
+            Gateway gateway =
+                    open.add(new Gateway(settings, network, TipProofs.of(polls, !pollsOnly), extensions, group));
             open.add(
                     list != null
                             ? follow(list, gateway)

@@ -80,9 +80,13 @@ final class LeaseModel implements StateExplorer.State<LeaseModel>, Cloneable {
 
     @Override
     public void steps(BiConsumer<String, LeaseModel> next) {
-        step(next, true, "the right clocks tick", s -> Arrays.stream(CLOCKS)
-                .filter(clock -> !setup.wrong().contains(clock))
-                .forEach(s::tick));
+        step(
+                next,
+                true,
+                "the right clocks tick",
+                s -> Arrays.stream(CLOCKS)
+                        .filter(clock -> !setup.wrong().contains(clock))
+                        .forEach(s::tick));
         setup.wrong().forEach(clock -> step(next, true, clock + "'s clock ticks", s -> s.tick(clock)));
         frontSteps(next);
         for (int node = 0; node < NODES; node++) {
@@ -121,10 +125,20 @@ final class LeaseModel implements StateExplorer.State<LeaseModel>, Cloneable {
                     : Node.in(Phase.BOUND);
         });
         move(next, i, node.phase == Phase.FREE, " names the new tip", Node.in(Phase.NAMES_THE_NEW_TIP));
-        move(next, i, true, " restarts", Node.in(has(Flaw.RESTARTED_NODE_DOES_NOT_WAIT) ? Phase.FREE : Phase.RESTARTED));
+        move(
+                next,
+                i,
+                true,
+                " restarts",
+                Node.in(has(Flaw.RESTARTED_NODE_DOES_NOT_WAIT) ? Phase.FREE : Phase.RESTARTED));
         for (int peer = 0; peer < NODES; peer++) {
             boolean mayRead = peer != i && node.waited != UNSET && node.peer == null;
-            move(next, i, mayRead, " reads " + CLOCKS[peer] + "'s clock", new Node(node.phase, node.waited, CLOCKS[peer], 0));
+            move(
+                    next,
+                    i,
+                    mayRead,
+                    " reads " + CLOCKS[peer] + "'s clock",
+                    new Node(node.phase, node.waited, CLOCKS[peer], 0));
         }
         boolean over = (node.waited == setup.ticks() || has(Flaw.NODE_TRUSTS_A_PEERS_CLOCK))
                 && (node.peerWaited == setup.ticks() || has(Flaw.NODE_TRUSTS_ITS_OWN_CLOCK));
@@ -138,7 +152,10 @@ final class LeaseModel implements StateExplorer.State<LeaseModel>, Cloneable {
         for (int i = 0; i < NODES; i++) {
             Node node = nodes[i];
             nodes[i] = new Node(
-                    node.phase, older(node.waited, CLOCKS[i] == clock), node.peer, older(node.peerWaited, node.peer == clock));
+                    node.phase,
+                    older(node.waited, CLOCKS[i] == clock),
+                    node.peer,
+                    older(node.peerWaited, node.peer == clock));
         }
     }
 

@@ -352,7 +352,10 @@ final class PolledRecoveryModel implements StateExplorer.State<PolledRecoveryMod
     private int named(Node node) {
         if (node.bound != 0 && node.applied != 0) {
             int number = Integer.numberOfTrailingZeros(node.bound) / 8 + 1;
-            return node.bound != FORGOTTEN && number == generations.get(node.generation).number() ? tipOf(node.bound) : 0;
+            return node.bound != FORGOTTEN
+                            && number == generations.get(node.generation).number()
+                    ? tipOf(node.bound)
+                    : 0;
         }
         return has(Flaw.RESTARTED_NODE_ANSWERS) && !node.runs()
                 ? node.disk.log().started()

@@ -1,11 +1,11 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.log.Command;
 
 /** What can go wrong. Each method causes a fault and returns its cure. */

@@ -1,9 +1,5 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.poll.Poll;
-import tipfleet.protocol.poll.PollReceipt;
-import tipfleet.protocol.poll.ClockWitness;
-import tipfleet.protocol.poll.LeaseGrantor;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +7,9 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.poll.LeaseGrantor;
+import tipfleet.protocol.poll.Poll;
+import tipfleet.protocol.poll.PollReceipt;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipPoller;
@@ -50,7 +49,8 @@ final class Front implements TipPoller.Host {
         Outbox<Poll> up = network.link(host, node, poll -> {
             LeaseGrantor.Decision decision = node.grantor.polled(recalls, poll, node.clock());
             down.send(new Reply(
-                    decision.receipt(), new PollReply(decision.answer(), node.leads(), node.pollSpacing, node.clockId)));
+                    decision.receipt(),
+                    new PollReply(decision.answer(), node.leads(), node.pollSpacing, node.clockId)));
         });
         host.run(() -> {
             links.put(node.name, up);

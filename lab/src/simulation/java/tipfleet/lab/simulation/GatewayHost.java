@@ -1,7 +1,7 @@
 package tipfleet.lab.simulation;
 
-import java.util.HashMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import tipfleet.protocol.Outbox;

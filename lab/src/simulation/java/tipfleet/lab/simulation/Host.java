@@ -1,9 +1,9 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.poll.ClockId;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.poll.ClockId;
 
 /** One process with one thread, a timer and a clock that may drift, freeze or jump. It can be paused, and killed for good. */
 abstract class Host {

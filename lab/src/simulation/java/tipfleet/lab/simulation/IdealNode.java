@@ -4,7 +4,6 @@ import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.poll.PollAnswer;
-import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.TipId;
 
 /** One start of a coordinator node under {@link IdealRaft}. */

@@ -1,6 +1,5 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.poll.PollAnswer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -21,7 +20,7 @@ import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
-import tipfleet.protocol.poll.PollReply;
+import tipfleet.protocol.poll.PollAnswer;
 
 /** One start of a coordinator node under {@link RealRaft}. Its threads are all the host's one. */
 final class RealNode extends SimulatedCoordinator implements Replication.Listener {

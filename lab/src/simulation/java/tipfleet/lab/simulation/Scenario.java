@@ -85,7 +85,14 @@ final class Scenario {
         Policy policy = Policy.of(scheduler.pick(List.of(2, 4, 16)), scheduler.pick(List.of(6, 64)));
         ImportPlan.Limits limits =
                 scheduler.chance(0.5) ? ImportPlan.Limits.DEFAULT : new ImportPlan.Limits(2, 6 * Ledger.BLOCK_BYTES);
-        return new Setup(replicas, scheduler.chance(0.8) ? 3 : 5, policy, limits, 150 * MILLISECOND, false, scheduler.chance(0.7));
+        return new Setup(
+                replicas,
+                scheduler.chance(0.8) ? 3 : 5,
+                policy,
+                limits,
+                150 * MILLISECOND,
+                false,
+                scheduler.chance(0.7));
     }
 
     void chaos() {

@@ -12,7 +12,13 @@ import tipfleet.protocol.replica.ImportPlan;
  * @param leases whether fronts take leases. Only a fleet without them may have several wrong clocks at once
  */
 record Setup(
-        int replicas, int coordinators, Policy policy, ImportPlan.Limits limits, long queryGapNanos, boolean realRaft, boolean leases) {
+        int replicas,
+        int coordinators,
+        Policy policy,
+        ImportPlan.Limits limits,
+        long queryGapNanos,
+        boolean realRaft,
+        boolean leases) {
     /** A fleet with the product's defaults. */
     static Setup of(int replicas) {
         return new Setup(replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND, false, true);

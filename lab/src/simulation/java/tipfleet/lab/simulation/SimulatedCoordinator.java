@@ -1,6 +1,5 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.poll.LeaseGrantor;
 import java.util.ArrayList;
 import java.util.List;
 import tipfleet.protocol.Outbox;
@@ -10,7 +9,7 @@ import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
-import tipfleet.protocol.poll.PollReply;
+import tipfleet.protocol.poll.LeaseGrantor;
 
 /** One start of a coordinator node. */
 abstract class SimulatedCoordinator extends Host implements Effects, LeaseGrantor.Host {

@@ -32,12 +32,16 @@ final class WitnessLinks {
             front.poller.witnessed(witness, question, reply.reading(), host.clock());
         });
         world.network
-                .<Q>link(host, replica, asked -> handler.accept(asked, answer -> back.send(new Reply<>(answer, replica.clock()))))
+                .<Q>link(
+                        host,
+                        replica,
+                        asked -> handler.accept(asked, answer -> back.send(new Reply<>(answer, replica.clock()))))
                 .send(query);
     }
 
     private ClockWitness open(ReplicaHost replica) {
-        ClockWitness witness = new ClockWitness(replica.clockId.machine(), () -> front.host.after(0, () -> ping(replica)));
+        ClockWitness witness =
+                new ClockWitness(replica.clockId.machine(), () -> front.host.after(0, () -> ping(replica)));
         if (world.setup.leases() && replica.isAlive()) {
             front.poller.addWitness(witness);
             replica.onDeath(() -> front.host.after(0, () -> front.poller.removeWitness(witness)));

@@ -1,11 +1,10 @@
 package tipfleet.lab.modelcheck;
 
-import java.util.Set;
-import tipfleet.lab.modelcheck.LeaseModel.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.lab.modelcheck.FoundingModel.Faults;
+import tipfleet.lab.modelcheck.LeaseModel.Clock;
 import tipfleet.lab.modelcheck.PolledRecoveryModel.Order;
 
 /** Each rule holds in every state within its bounds, and fails without any one of its parts. It prints how it fails. */
@@ -60,11 +60,15 @@ class ModelCheckTest {
         @ParameterizedTest
         @EnumSource(mode = EXCLUDE, names = "NONE")
         void needEveryPartOfTheRule(LeaseModel.Flaw flaw) {
-            run(false, flaw, switch (flaw) {
-                case FRONT_TRUSTS_ITS_WITNESS -> Clock.WITNESS;
-                case NODE_TRUSTS_ITS_OWN_CLOCK, NODE_TRUSTS_A_PEERS_CLOCK, PEER_FIRST_READ_BEFORE_THE_GRANT -> Clock.A;
-                default -> Clock.FRONT;
-            });
+            run(
+                    false,
+                    flaw,
+                    switch (flaw) {
+                        case FRONT_TRUSTS_ITS_WITNESS -> Clock.WITNESS;
+                        case NODE_TRUSTS_ITS_OWN_CLOCK, NODE_TRUSTS_A_PEERS_CLOCK, PEER_FIRST_READ_BEFORE_THE_GRANT ->
+                            Clock.A;
+                        default -> Clock.FRONT;
+                    });
         }
 
         private static void run(boolean sound, LeaseModel.Flaw flaw, Clock... wrong) {
@@ -132,7 +136,8 @@ class ModelCheckTest {
                 new PolledRecoveryModel.Bounds(3, 1, 1, 2, 0, false);
         private static final PolledRecoveryModel.Bounds TWO_FOUNDINGS =
                 new PolledRecoveryModel.Bounds(3, 1, 2, 1, 0, false);
-        private static final PolledRecoveryModel.Bounds LEASES = new PolledRecoveryModel.Bounds(3, 1, 1, 1, 0, false).withLeases();
+        private static final PolledRecoveryModel.Bounds LEASES =
+                new PolledRecoveryModel.Bounds(3, 1, 1, 1, 0, false).withLeases();
         private static final PolledRecoveryModel.Bounds BACKUP = new PolledRecoveryModel.Bounds(3, 1, 1, 1, 1, false);
 
         /** Only with five nodes can the answers to a rejoin come from nodes that never ran at one moment. */
@@ -153,7 +158,8 @@ class ModelCheckTest {
             if (FULL && faults == Faults.INTACT_DISKS) {
                 run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, FIVE_NODES);
                 Stream.of(TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS)
-                        .forEach(bounds -> run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, bounds.withLeases()));
+                        .forEach(bounds -> run(
+                                true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, bounds.withLeases()));
             }
         }
 

@@ -1,7 +1,5 @@
 package tipfleet.lab.promises;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.lab.promises.HandLedger.Block;
 
 /**
@@ -70,8 +70,7 @@ class WrongClocksIT {
             moveTip();
             Thread.sleep(FROZEN_FOR.minusNanos(System.nanoTime() - pausedAt));
             CompletableFuture<HttpResponse<byte[]>> waiting = Http.CLIENT.sendAsync(
-                    HttpRequest.newBuilder(fleet.url(front).resolve("/v1/tip"))
-                            .build(),
+                    HttpRequest.newBuilder(fleet.url(front).resolve("/v1/tip")).build(),
                     HttpResponse.BodyHandlers.ofByteArray());
             missedNanos += System.nanoTime() - pausedAt;
             Files.writeString(offset, String.format(Locale.ROOT, "-%.3f", missedNanos / 1e9));
@@ -121,7 +120,9 @@ class WrongClocksIT {
 
     private double leases() throws IOException, InterruptedException {
         String name = "tipfleet_coordinator_tip_leases ";
-        return Http.get(fleet.url(fleet.leader()).resolve("/metrics")).text().lines()
+        return Http.get(fleet.url(fleet.leader()).resolve("/metrics"))
+                .text()
+                .lines()
                 .filter(line -> line.startsWith(name))
                 .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
                 .sum();

@@ -30,7 +30,8 @@ final class CoordinatorMetrics {
         this.reporter = reporter;
     }
 
-    static PrometheusRegistry register(FleetReporter reporter, RaftMember member, Traffic traffic, GrantedLeases leases) {
+    static PrometheusRegistry register(
+            FleetReporter reporter, RaftMember member, Traffic traffic, GrantedLeases leases) {
         CoordinatorMetrics metrics = new CoordinatorMetrics(reporter);
         metrics.chain();
         metrics.replicas();

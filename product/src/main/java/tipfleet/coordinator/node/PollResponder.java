@@ -75,7 +75,8 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
         PollReply reply = new PollReply(decision.answer(), leading.getAsBoolean(), pacing.spacingNanos(), leases.clock);
         boolean changed = !reply.equals(front.lastReply);
         front.lastReply = reply;
-        link.send(new ForPoller(new ForPoller.Reply(decision.receipt(), changed ? self : null, changed ? reply : null), List.of()));
+        link.send(new ForPoller(
+                new ForPoller.Reply(decision.receipt(), changed ? self : null, changed ? reply : null), List.of()));
     }
 
     @Override

@@ -107,7 +107,8 @@ public final class LeaseGrantor {
         if (leases.isEmpty()) {
             return Timing.NEVER;
         }
-        long countFrom = recalling ? Timing.LONG_AGO : leases.values().iterator().next().since + OVERDUE;
+        long countFrom =
+                recalling ? Timing.LONG_AGO : leases.values().iterator().next().since + OVERDUE;
         return Math.max(countFrom, readAt + READING_INTERVAL);
     }
 

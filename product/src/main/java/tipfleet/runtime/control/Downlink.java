@@ -28,7 +28,10 @@ public interface Downlink<M> {
         public sealed interface Message {}
 
         /** Nearly every reply repeats the last on its link, and then only the receipt is given. */
-        public record Reply(PollReceipt receipt, @Nullable String node, @Nullable PollReply changed) implements Message {}
+        public record Reply(
+                PollReceipt receipt,
+                @Nullable String node,
+                @Nullable PollReply changed) implements Message {}
 
         /** Asks for the lease on the tip of this rank back. */
         public record Recall(long rank) implements Message {}

@@ -10,16 +10,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.poll.ClockId;
+import tipfleet.protocol.poll.ClockWitness;
 import tipfleet.protocol.poll.Poll;
 import tipfleet.protocol.poll.PollReceipt;
-import tipfleet.protocol.poll.ClockWitness;
-import tipfleet.runtime.os.Machine;
-import java.util.function.LongConsumer;
 import tipfleet.protocol.poll.PollReply;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipPoller;
@@ -31,6 +30,7 @@ import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.net.Service;
 import tipfleet.runtime.os.DeadlineTimer;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.os.Machine;
 import tipfleet.runtime.os.MonotonicClock;
 
 /**

@@ -1,7 +1,7 @@
 package tipfleet.runtime.control;
 
-import tipfleet.protocol.poll.TipPoller;
 import tipfleet.protocol.poll.ClockWitness;
+import tipfleet.protocol.poll.TipPoller;
 
 /** Takes the clock readings that a front's links bring, by which it times its lease. Any thread may use it. */
 public interface Witnesses {

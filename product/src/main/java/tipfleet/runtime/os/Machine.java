@@ -15,7 +15,8 @@ public final class Machine {
 
     private static long bootId() {
         try {
-            UUID id = UUID.fromString(Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip());
+            UUID id = UUID.fromString(
+                    Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip());
             return id.getMostSignificantBits() ^ id.getLeastSignificantBits();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

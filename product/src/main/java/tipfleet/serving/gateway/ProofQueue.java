@@ -1,10 +1,10 @@
 package tipfleet.serving.gateway;
 
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import io.prometheus.metrics.core.metrics.Counter;
-import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipId;

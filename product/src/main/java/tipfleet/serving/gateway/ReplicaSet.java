@@ -1,6 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.runtime.control.Witnesses;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.roster.LoadStretch;
 import tipfleet.protocol.roster.Roster;
+import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;

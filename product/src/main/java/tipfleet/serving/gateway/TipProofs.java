@@ -1,8 +1,8 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.runtime.control.Witnesses;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.runtime.control.TipPolls;
+import tipfleet.runtime.control.Witnesses;
 
 /** What a gateway needs of {@link TipPolls}, whose methods these are. */
 public interface TipProofs {

@@ -1,11 +1,11 @@
 package tipfleet.serving.link;
 
-import tipfleet.serving.answer.Loops;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.poll.ClockWitness;
 import tipfleet.runtime.control.Witnesses;
+import tipfleet.serving.answer.Loops;
 
 /** Makes the replica at the far end of a link a {@link ClockWitness}, on packets that travel anyway. The link's loop owns it. */
 final class LinkWitness {

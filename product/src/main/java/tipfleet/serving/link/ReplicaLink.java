@@ -1,6 +1,5 @@
 package tipfleet.serving.link;
 
-import tipfleet.runtime.control.Witnesses;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -17,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.Network;
 import tipfleet.serving.admission.Refusals;
@@ -106,7 +106,8 @@ public final class ReplicaLink implements AutoCloseable {
     private long waitingNanos = NOT_WAITING;
 
     /** @param largeAnswers bounds those that are arriving, over all links */
-    public ReplicaLink(Network network, LinkPacer pacer, Endpoint endpoint, ByteBudget largeAnswers, Witnesses witnesses) {
+    public ReplicaLink(
+            Network network, LinkPacer pacer, Endpoint endpoint, ByteBudget largeAnswers, Witnesses witnesses) {
         this.endpoint = endpoint;
         this.pacer = pacer;
         this.witness = new LinkWitness(witnesses, pacer.loop, this::askForReply);

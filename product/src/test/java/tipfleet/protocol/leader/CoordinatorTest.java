@@ -1,6 +1,5 @@
 package tipfleet.protocol.leader;
 
-import tipfleet.protocol.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Terms;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;

@@ -1,6 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.runtime.control.Witnesses;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.poll.PollResult;
 import tipfleet.protocol.poll.TipId;
+import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.http.TestServer;
