@@ -114,7 +114,7 @@ final class Faults {
     /** Leases allow one wrong clock within the life of any one of them. */
     private boolean mayBreakClock(Host host) {
         boolean othersAreRight = wrongClocks == 0 && scheduler.now() - clockWasWrongAt > 250 * Timing.MILLISECOND;
-        if (world.setup.leases() && !othersAreRight && host != lastWrongClock) {
+        if (world.setup.leases() && !othersAreRight && !host.equals(lastWrongClock)) {
             return false;
         }
         lastWrongClock = host;

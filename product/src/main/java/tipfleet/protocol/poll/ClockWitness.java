@@ -31,7 +31,7 @@ public final class ClockWitness {
 
     private long askedAt = Timing.NEVER;
 
-    /** @param ask soon sends it a {@link TipPoller#question}, and must not call the poller before returning */
+    /** {@code ask} soon sends it a {@link TipPoller#question}, and must not call the poller before returning. */
     public ClockWitness(long machine, Runnable ask) {
         this.machine = machine;
         this.ask = ask;

@@ -45,7 +45,7 @@ public final class LeaseGrantor {
         void pollPeers();
     }
 
-    /** @param answer null while the node is silent */
+    /** What to reply. The answer is null while the node is silent. */
     public record Decision(@Nullable PollAnswer answer, PollReceipt receipt) {}
 
     private final ClockId own;
@@ -61,14 +61,14 @@ public final class LeaseGrantor {
     private boolean recalling;
     private long readAt = Timing.LONG_AGO;
 
-    /** @param alone whether it is a coordinator of one node, which has no second clock and grants nothing */
+    /** A node that is the whole coordinator, {@code alone}, has no second clock and grants nothing. */
     public LeaseGrantor(ClockId own, boolean alone, Host host) {
         this.own = own;
         this.alone = alone;
         this.host = host;
     }
 
-    /** @param front takes the {@link TipId#rank} of a tip that is recalled */
+    /** To recall a lease, the front is later sent the {@link TipId#rank} of its tip. */
     public Decision polled(Outbox<Long> front, Poll poll, long now) {
         Poll.LeaseRequest request = poll.lease();
         if (request != null && isGivenUp(request)) {

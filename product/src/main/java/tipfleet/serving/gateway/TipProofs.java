@@ -15,7 +15,7 @@ public interface TipProofs {
     /** Where the gateway's links take their replicas' clocks. */
     Witnesses witnesses();
 
-    /** @param leases whether to prove the tip by a lease when it can, and not by a poll for every read */
+    /** Without leases, the gateway polls for every read. */
     static TipProofs of(TipPolls polls, boolean leases) {
         return new TipProofs() {
             @Override
