@@ -1,5 +1,6 @@
 package tipfleet.serving.replica;
 
+import tipfleet.protocol.chain.Peer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -137,7 +138,10 @@ final class Importer implements AutoCloseable {
     }
 
     void sourcesChanged(Sources sources) {
-        thenPlan(() -> peerLog.peers(sources.serving().isEmpty() ? sources.relays() : sources.serving()));
+        List<Peer> replicas = sources.relays().stream()
+                .filter(peer -> !sources.feeds().contains(peer))
+                .toList();
+        thenPlan(() -> peerLog.peers(sources.serving().isEmpty() ? replicas : sources.serving()));
     }
 
     void storeDamaged() {

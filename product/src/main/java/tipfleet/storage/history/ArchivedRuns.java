@@ -35,7 +35,11 @@ final class ArchivedRuns {
     /** For a part or a listing. Nothing waits on these calls but other background work. */
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    private static final int CHUNK_CACHE_BYTES = 32 << 20;
+    /**
+     * Filters and directories are 1.3% of their parts. With them here, a search reads the archive only for the runs that have its
+     * key, and not for every run. A small machine gives 256 MiB, which is enough for five times the parts that its disk holds.
+     */
+    private static final long CHUNK_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
     /** A piece of a part's header, filter or directory. */
     private record Chunk(Part part, long position) {}

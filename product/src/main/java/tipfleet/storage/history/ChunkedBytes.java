@@ -11,7 +11,9 @@ import tipfleet.storage.run.PartBytes;
 
 /** A part's bytes by ranged reads, for one thread. Words are read a chunk at a time, and the chunks are remembered. */
 final class ChunkedBytes implements PartBytes {
-    private static final int CHUNK_BYTES = 16 * 1024;
+    private static final int CHUNK_BYTES = 32 * 1024;
+    /** The first chunk is short, since pages follow the header. */
+    private static final int HEAD_BYTES = 64;
 
     /** Gives fewer bytes than were asked for only at the file's end. */
     @FunctionalInterface
@@ -42,10 +44,10 @@ final class ChunkedBytes implements PartBytes {
 
     @Override
     public long word(long position) throws IOException {
-        int at = (int) (position % CHUNK_BYTES);
+        int at = offsetInChunk(position);
         ByteBuffer chunk = seen.get(position - at);
         if (chunk == null) {
-            chunk = ByteBuffer.wrap(chunks.read(position - at, CHUNK_BYTES));
+            chunk = ByteBuffer.wrap(chunks.read(position - at, position < HEAD_BYTES ? HEAD_BYTES : CHUNK_BYTES));
             seen.put(position - at, chunk);
         }
         require(at + Long.BYTES, chunk.capacity());
@@ -54,7 +56,7 @@ final class ChunkedBytes implements PartBytes {
 
     @Override
     public void read(long position, byte[] into) throws IOException {
-        int at = (int) (position % CHUNK_BYTES);
+        int at = offsetInChunk(position);
         ByteBuffer chunk = seen.get(position - at);
         if (chunk != null && at + into.length <= chunk.capacity()) {
             chunk.get(at, into);
@@ -63,6 +65,10 @@ final class ChunkedBytes implements PartBytes {
             require(into.length, bytes.length);
             System.arraycopy(bytes, 0, into, 0, into.length);
         }
+    }
+
+    private static int offsetInChunk(long position) {
+        return (int) (position < HEAD_BYTES ? position : (position - HEAD_BYTES) % CHUNK_BYTES);
     }
 
     private static void require(int needed, int read) throws DamagedFileException {
