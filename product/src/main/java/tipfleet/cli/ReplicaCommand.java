@@ -38,7 +38,7 @@ final class ReplicaCommand implements Callable<Integer> {
             Resources open = new Resources();
             open.add(HeapKeeper.start());
             ReplicaLoops loops = open.add(ReplicaLoops.create(1, 1, queryThreads));
-            open.add(Replica.start(settings, network, archive, loops, open.add(replica.startWarmUp())));
+            open.add(Replica.start(settings, network, archive, loops));
             FolderUpgrade.start(network.fleet(), node.data(), archive, ArchiveRecords::newestChain);
             return open;
         });

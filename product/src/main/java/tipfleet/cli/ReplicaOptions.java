@@ -8,7 +8,6 @@ import picocli.CommandLine.Option;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.replica.ReplicaSettings;
-import tipfleet.serving.replica.WarmUp;
 import tipfleet.storage.store.StoreSettings;
 
 /** The options of a replica, beyond those of every node. */
@@ -45,14 +44,6 @@ public final class ReplicaOptions {
     private @Nullable Long diskBudget;
 
     @Option(
-            names = "--warm-up",
-            defaultValue = "9s",
-            paramLabel = "TIME",
-            description =
-                    "How long after its start a replica may wait for its code to be compiled, before it joins a fleet that is serving. 0s turns the warm-up off.")
-    private Duration warmUp;
-
-    @Option(
             names = "--drain-time",
             defaultValue = "1s",
             paramLabel = "TIME",
@@ -74,10 +65,6 @@ public final class ReplicaOptions {
             throw new SetupException("--disk-budget must be 20MB or more, and should have room for 100 blocks");
         }
         return bytes;
-    }
-
-    public WarmUp startWarmUp() {
-        return WarmUp.start(warmUp);
     }
 
     public ReplicaSettings settings(String id, Path data, int port, StoreSettings store) {

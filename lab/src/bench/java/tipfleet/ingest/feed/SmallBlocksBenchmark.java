@@ -24,9 +24,8 @@ final class SmallBlocksBenchmark {
 
     static void main(String[] args) throws Exception {
         RandomBlocks blocks = new RandomBlocks(1, 20, 50);
-        FleetSettings settings = FleetSettings.onFreePorts(Path.of(args[0]), 2, 3)
-                .with(Role.REPLICA, "--warm-up", "0s")
-                .with(Role.COORDINATOR, "--max-ahead", args[1]);
+        FleetSettings settings =
+                FleetSettings.onFreePorts(Path.of(args[0]), 2, 3).with(Role.COORDINATOR, "--max-ahead", args[1]);
         try (LocalFleet fleet = LocalFleet.start(settings);
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedClient feed = new FeedClient(api, fleet.feed().url());

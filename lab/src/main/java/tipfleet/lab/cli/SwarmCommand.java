@@ -18,7 +18,6 @@ import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.replica.Replica;
 import tipfleet.serving.replica.ReplicaLoops;
-import tipfleet.serving.replica.WarmUp;
 import tipfleet.storage.store.StoreSettings;
 
 @Command(
@@ -53,7 +52,6 @@ final class SwarmCommand implements Callable<Integer> {
         int threads = Math.ceilDiv(count, REPLICAS_PER_LOOP);
         Resources open = new Resources();
         ReplicaLoops loops = open.add(ReplicaLoops.create(threads, threads, threads));
-        WarmUp warmUp = open.add(replica.startWarmUp());
         List<Replica> replicas = new ArrayList<>();
         open.add(() -> {
             try (ExecutorService together = Executors.newCachedThreadPool()) {
@@ -67,8 +65,7 @@ final class SwarmCommand implements Callable<Integer> {
                     replica.settings(id, node.data().resolve(id), port, StoreSettings.SMALL),
                     network,
                     node.archive(),
-                    loops,
-                    warmUp));
+                    loops));
         }
         return open;
     }

@@ -93,12 +93,6 @@ final class UpCommand implements Callable<Integer> {
             description = ReplicaOptions.DISK_BUDGET)
     private @Nullable Long diskBudget;
 
-    @Option(
-            names = "--warm-up",
-            paramLabel = "TIME",
-            description = "The replicas' --warm-up, in this run. 0s saves each of them some seconds of a core.")
-    private @Nullable Duration warmUp;
-
     private volatile boolean stopping;
 
     @Override
@@ -109,8 +103,7 @@ final class UpCommand implements Callable<Integer> {
         // The signal handler is there before any node starts, so that a signal during the start leaves none behind.
         try (Resources open = new Resources();
                 AutoCloseable _ = Lifecycle.closeOnSignal(open)) {
-            LocalFleet fleet = open.add(LocalFleet.open(
-                    settings.fleet(dir).withGateway(gatewayOptions()).with(Role.REPLICA, replicaOptions())));
+            LocalFleet fleet = open.add(LocalFleet.open(settings.fleet(dir).withGateway(gatewayOptions())));
             settings.save(dir);
             fleet.startAll();
 
@@ -214,10 +207,6 @@ final class UpCommand implements Callable<Integer> {
             }
             Thread.sleep(POLL);
         }
-    }
-
-    private String[] replicaOptions() {
-        return warmUp == null ? new String[0] : new String[] {"--warm-up", warmUp.toMillis() + "ms"};
     }
 
     private String[] gatewayOptions() {

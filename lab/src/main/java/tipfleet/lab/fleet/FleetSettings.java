@@ -82,7 +82,7 @@ public record FleetSettings(
         return new FleetSettings(directory, replicas, coordinators, feeds, basePort, ownAddresses, arguments, location);
     }
 
-    /** Adds options to one role's command, such as {@code "--warm-up", "0s"} for replicas. */
+    /** Adds options to one role's command, such as {@code "--drain-time", "0s"} for replicas. */
     public FleetSettings with(Role role, String... options) {
         List<String> longer = new ArrayList<>(arguments(role));
         longer.addAll(List.of(options));

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
@@ -38,7 +38,7 @@ class FeedIT {
 
     @BeforeEach
     void start() throws Exception {
-        fleet = LocalFleet.start(TestFleets.cold(directory.resolve("fleet"), 2, 1));
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory.resolve("fleet"), 2, 1));
         api = new ApiClient(fleet.credentials());
         feed = new FeedClient(api, fleet.feed().url());
         feed.publishAndAwaitTip(first);

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.SyntheticBlock;
 import tipfleet.lab.synthetic.SyntheticLedger;
@@ -32,7 +32,7 @@ class ForkDeltasIT {
     void aBranchThatRepeatsServedPaymentsIsPushedInFarFewerBytes(@TempDir Path directory) throws Exception {
         SyntheticLedger ledger = new SyntheticLedger(
                 LedgerSettings.of(3, 4_000_000, Duration.ofSeconds(1)).withForkPercent(20));
-        try (LocalFleet fleet = LocalFleet.start(TestFleets.cold(directory, 2, 1));
+        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(directory, 2, 1));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedClient feed = new FeedClient(api, fleet.feed().url());
             SyntheticBlock next = ledger.next();

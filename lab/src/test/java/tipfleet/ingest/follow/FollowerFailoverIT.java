@@ -29,9 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.fleet.LocalFleet;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.os.Resources;
@@ -62,7 +62,7 @@ class FollowerFailoverIT {
         anvil = shared.add(new Anvil(folder, "--slots-in-an-epoch", "2"));
         anvil.mine(10, random);
         fleet = shared.add(LocalFleet.start(
-                TestFleets.cold(folder.resolve("fleet"), 1, 1).with(Role.REPLICA, "--drain-time", "0s")));
+                FleetSettings.onFreePorts(folder.resolve("fleet"), 1, 1).with(Role.REPLICA, "--drain-time", "0s")));
         feed = new FeedClient(
                 shared.add(new ApiClient(fleet.credentials())), fleet.feed().url());
         answers = new FleetAnswers(fleet.node("replica-0").url(), anvil, random);

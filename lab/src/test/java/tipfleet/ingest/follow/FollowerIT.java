@@ -22,9 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
@@ -55,7 +55,7 @@ class FollowerIT {
         anvil = closeLater(new Anvil(folder, FIXED_GENESIS));
         proxy = closeLater(new ScriptedServer(anvil::answer));
         fleet = closeLater(LocalFleet.start(
-                TestFleets.cold(folder.resolve("fleet"), 2, 1).with(Role.REPLICA, "--drain-time", "0s")));
+                FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1).with(Role.REPLICA, "--drain-time", "0s")));
         feed = new FeedClient(
                 closeLater(new ApiClient(fleet.credentials())), fleet.feed().url());
     }

@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.fleet.LocalFleet;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.runtime.control.Role;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
@@ -38,8 +38,8 @@ class PonderIT {
     @SuppressWarnings("try") // The follower and the gateway only have to be running.
     void itBackfillsMoreLogsThanOneReplyHoldsAndThenFollowsForks() throws Exception {
         try (Anvil anvil = new Anvil(folder);
-                LocalFleet fleet = LocalFleet.start(
-                        TestFleets.cold(folder.resolve("fleet"), 2, 1).with(Role.REPLICA, "--drain-time", "0s"));
+                LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
+                        .with(Role.REPLICA, "--drain-time", "0s"));
                 Child follower = EthereumPrograms.follower(fleet, anvil.url);
                 Child gateway = EthereumPrograms.gateway(fleet)) {
             URI url = URI.create("http://127.0.0.1:" + fleet.settings().balancerPort());

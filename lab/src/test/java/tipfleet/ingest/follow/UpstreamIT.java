@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
@@ -74,7 +74,7 @@ class UpstreamIT {
             upstreamCalls.add(method);
             return anvil.answer(method, params);
         }));
-        LocalFleet fleet = running.add(LocalFleet.start(TestFleets.cold(folder.resolve("fleet"), 2, 1)
+        LocalFleet fleet = running.add(LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 2, 1)
                 .with(Role.REPLICA, "--drain-time", "0s")
                 .withGateway("--upstream", upstream.url().toString())));
         running.add(EthereumPrograms.follower(fleet, followed.url()));

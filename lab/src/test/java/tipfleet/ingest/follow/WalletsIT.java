@@ -11,10 +11,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Haproxy;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.runtime.control.Role;
 
 /** anvil, the follower, a fleet and a balancer, read by viem and ethers. The assertions are in lab/src/test/wallets. */
@@ -29,7 +29,7 @@ class WalletsIT {
     @SuppressWarnings("try") // The follower and the balancer only have to be running.
     void noPaymentVanishesUnlessItsBlockWasAbandoned(String front) throws Exception {
         try (Anvil anvil = new Anvil(folder);
-                LocalFleet fleet = LocalFleet.start(TestFleets.cold(folder.resolve("fleet"), 3, 1));
+                LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder.resolve("fleet"), 3, 1));
                 Child follower = EthereumPrograms.follower(fleet, anvil.url);
                 Child balancer =
                         front.equals("gateway") ? EthereumPrograms.gateway(fleet) : Haproxy.start(fleet, folder)) {

@@ -58,8 +58,7 @@ class FeedCutsIT {
 
         public static void main(String[] arguments) throws Exception {
             Sandbox sandbox = Sandbox.enter();
-            FleetSettings settings =
-                    new FleetSettings(Path.of(arguments[0]), 8, 3, 7000).with(Role.REPLICA, "--warm-up", "0s");
+            FleetSettings settings = new FleetSettings(Path.of(arguments[0]), 8, 3, 7000);
             try (Testbed testbed = new Testbed(sandbox, settings, FaultSchedule.parse("partition feed for 1s"))) {
                 testbed.startAll();
                 new Inside(sandbox, testbed).run();

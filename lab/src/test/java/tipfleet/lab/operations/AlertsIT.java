@@ -21,10 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
@@ -47,7 +47,8 @@ class AlertsIT {
                 List.of("tipfleet_certificate_expiry_timestamp_seconds", "tipfleet_follower_node_usable");
         assertThat(Files.readString(Installation.etc("dashboard.json"))).contains(elsewhere);
         elsewhere.forEach(unseen::remove);
-        try (LocalFleet fleet = LocalFleet.start(TestFleets.cold(folder, 3, 1).with(Role.REPLICA, "--drills"));
+        try (LocalFleet fleet =
+                        LocalFleet.start(FleetSettings.onFreePorts(folder, 3, 1).with(Role.REPLICA, "--drills"));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             // Some series exist only after a refusal, or while the tip waits: so ask too early, then stall most
             // imports.

@@ -39,7 +39,7 @@ final class UpFleet implements AutoCloseable {
 
     UpFleet(Path directory, Object... options) throws IOException {
         this.directory = directory;
-        command.addAll(List.of("up", "--dir", directory, "--base-port", FreePorts.findRange(PORTS), "--warm-up", "0s"));
+        command.addAll(List.of("up", "--dir", directory, "--base-port", FreePorts.findRange(PORTS)));
         command.addAll(List.of(options));
         up();
     }

@@ -20,7 +20,6 @@ import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.http.Wire;
 import tipfleet.storage.blockjson.BlockJson;
@@ -94,7 +93,7 @@ class GatewayIT {
 
     /** Its one block has that number for a hash. */
     private LocalFleet start(String name, int block, UnaryOperator<FleetSettings> adjust) throws Exception {
-        LocalFleet fleet = LocalFleet.start(adjust.apply(TestFleets.cold(directory.resolve(name), 2, 1)));
+        LocalFleet fleet = LocalFleet.start(adjust.apply(FleetSettings.onFreePorts(directory.resolve(name), 2, 1)));
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         BlockJson.write(Sample.block(0, block, Sample.hash(0), 2, 10), json);
         String post = Wire.request(

@@ -25,12 +25,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.Haproxy;
 import tipfleet.lab.fleet.Installation;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
 import tipfleet.lab.fleet.Nginx;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.control.FleetFile;
@@ -56,7 +56,7 @@ class FrontDoorIT {
 
     @BeforeEach
     void startFleetAtATip() throws Exception {
-        fleet = LocalFleet.start(TestFleets.cold(directory, 3, 1));
+        fleet = LocalFleet.start(FleetSettings.onFreePorts(directory, 3, 1));
         replicas = fleet.nodes(Role.REPLICA);
         soon().until(() -> publish(Sample.block(0, 1, Sample.hash(0), 25, 4000)).status() == 202);
         for (LocalNode replica : replicas) {

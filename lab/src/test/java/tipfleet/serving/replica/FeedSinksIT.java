@@ -12,9 +12,9 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.lab.synthetic.FeedDestination;
 import tipfleet.lab.synthetic.LedgerSettings;
 import tipfleet.lab.synthetic.Publisher;
@@ -31,7 +31,7 @@ class FeedSinksIT {
 
     @Test
     void theTipMovesThoughEveryReplicaThatPullsFromTheFeedHasAFullDisk(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet = LocalFleet.open(TestFleets.cold(folder, 9, 1));
+        try (LocalFleet fleet = LocalFleet.open(FleetSettings.onFreePorts(folder, 9, 1));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             Set<String> sinks = firstSinks(fleet);
             for (LocalNode node : fleet.nodes()) {

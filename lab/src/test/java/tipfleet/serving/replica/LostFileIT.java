@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.lab.fleet.TestFleets;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
@@ -30,7 +30,7 @@ class LostFileIT {
 
     @Test
     void anOldFileThatNoReplicaHasStopsNoNewBlockAndPostingRestoresIt(@TempDir Path folder) throws Exception {
-        try (LocalFleet fleet = LocalFleet.start(TestFleets.cold(folder, 1, 1));
+        try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(folder, 1, 1));
                 ApiClient api = new ApiClient(fleet.credentials())) {
             FeedClient feed = new FeedClient(api, fleet.feed().url());
             LocalNode replica = fleet.nodes(Role.REPLICA).getFirst();

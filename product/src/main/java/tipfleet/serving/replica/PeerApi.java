@@ -1,15 +1,11 @@
 package tipfleet.serving.replica;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -18,7 +14,6 @@ import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
-import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Units;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.SlowReads;
@@ -27,10 +22,6 @@ import tipfleet.storage.store.BlockStore;
 /** The routes on a replica's internal port. */
 final class PeerApi {
     static final int PAGE_ENTRIES = 512;
-
-    private static final Logger LOG = LoggerFactory.getLogger(PeerApi.class);
-    private static final Hash NO_BLOCK = new Hash(0, 0, 0, 0);
-    private static final Duration REHEARSAL_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration LOOK_UP_TIME = Duration.ofSeconds(2);
 
@@ -55,20 +46,6 @@ final class PeerApi {
             Duration duration = call.parameter("for", Units::duration);
             stalls.stallFor(duration);
             call.respondJson(200, Map.of("stalledMillis", duration.toMillis()));
-        });
-    }
-
-    /**
-     * Asks a replica's own server what the feed asks before each block. A process's first answer loads a hundred classes
-     * at the queries' priority, which would start a backlog on a busy core. It does not wait, and any outcome will do.
-     */
-    static void rehearse(Network network, Endpoint own) {
-        Thread.startVirtualThread(() -> {
-            try (ApiClient api = network.apiClient()) {
-                api.get(api.uri(own, "/v1/stored/" + NO_BLOCK), Stored.class, REHEARSAL_TIMEOUT);
-            } catch (IOException | UncheckedIOException | ApiException | InterruptedException e) {
-                LOG.debug("the internal port's rehearsal ended with {}", e.toString());
-            }
         });
     }
 

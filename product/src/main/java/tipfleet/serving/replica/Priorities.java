@@ -18,9 +18,6 @@ public final class Priorities {
     static final int MERGE_NICE = 9;
 
     /** Weight 110. */
-    static final int WARM_UP_NICE = 10;
-
-    /** Weight 110. */
     private static final int COMPILER_NICE = 10;
 
     private Priorities() {}

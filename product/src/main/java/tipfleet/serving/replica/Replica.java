@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
@@ -53,16 +52,8 @@ public final class Replica implements AutoCloseable {
     private final SnapshotSource source;
     private final QueryServer queries;
     private final ProgressReport report;
-    private final WarmUp warmUp;
-    private boolean joined;
 
-    private Replica(
-            ReplicaSettings settings,
-            Network network,
-            Archive archive,
-            ReplicaLoops loops,
-            WarmUp warmUp,
-            Resources parts)
+    private Replica(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, Resources parts)
             throws IOException {
         this.settings = settings;
         this.parts = parts;
@@ -81,7 +72,6 @@ public final class Replica implements AutoCloseable {
         chainFile = parts.add(
                 new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
-        this.warmUp = warmUp;
 
         Stalls stalls = new Stalls(settings.drills());
         ApiServer peerApi = parts.add(ApiServer.bindInternal(network, Ports.internal(settings.port())));
@@ -110,9 +100,6 @@ public final class Replica implements AutoCloseable {
                 store::search,
                 loops.queries());
         peerApi.start();
-        if (warmUp.isWorthWaitingFor()) {
-            PeerApi.rehearse(network, peerApi.endpoint());
-        }
         importer.start();
         upkeep.start();
         importing.complete(importer);
@@ -120,12 +107,11 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
-    public static Replica start(
-            ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, WarmUp warmUp)
+    public static Replica start(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops)
             throws IOException {
         Resources parts = new Resources();
         try {
-            return new Replica(settings, network, archive, loops, warmUp, parts);
+            return new Replica(settings, network, archive, loops, parts);
         } catch (IOException | RuntimeException e) {
             parts.close();
             throw e;
@@ -146,15 +132,12 @@ public final class Replica implements AutoCloseable {
     }
 
     private void progressed(Importer.Progress progress) {
-        // A fleet with no tip has nobody to take this replica's requests meanwhile, so it is joined at once.
-        Chain chain = progress.chain();
-        joined |= !warmUp.isWorthWaitingFor() || (chain.version() > 0 && chain.tip() == null);
         source.importsFirst.setLacking(progress.lacksHead());
         String status = report.update(progress);
         if (source.isHung()) {
             session.report(null, "a read from its disk has hung", describe());
         } else {
-            session.report(joined || chain.version() == 0 ? progress.holdings() : null, status, describe());
+            session.report(progress.holdings(), status, describe());
         }
     }
 

@@ -70,11 +70,6 @@ public final class Duties {
         }
     }
 
-    /** Those of a replica that is the whole fleet. */
-    public static Duties alone(String self) {
-        return new Duties(self, Owners.of(List.of(self)), List.of(self));
-    }
-
     public boolean areKnown() {
         return owners.replicas().contains(self);
     }

@@ -12,6 +12,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.shard.Owners;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -49,7 +50,7 @@ public final class Stores {
     static BlockStore open(Path data, StoreSettings settings, Archive archive, Runnable onDamage) throws IOException {
         BlockStore store = BlockStore.open(data, settings, archive, PeerSearch.NONE, onDamage);
         store.begin(ORIGIN);
-        store.assign(Duties.alone("replica"));
+        store.assign(new Duties("replica", Owners.of(List.of("replica")), List.of("replica")));
         recover(store);
         return store;
     }
