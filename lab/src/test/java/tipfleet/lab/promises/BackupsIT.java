@@ -175,6 +175,26 @@ class BackupsIT {
         assertThat(Http.JSON.readTree(fleet.export(lost.hash()).out())).isEqualTo(lost.json());
     }
 
+    /** That history has settled past the live tip's height, so only the hashes tell that it is not a continuation. */
+    @Test
+    void aLostHistoryIsNotAdoptedHoweverFarItHadGone() throws Exception {
+        backUp(coordinators);
+        THREE.forEach(fleet::kill);
+        archive.takeAway();
+        assertServe(TWO, fleet.publishBranch(ledger, first, 20));
+        restoreBackups(fleet.ids());
+        archive.putBack();
+        startWith(THREE);
+        assertServe(THREE, first);
+        Block rival = fleet.publishBranch(ledger, first, 1);
+
+        restart(TWO);
+
+        fleet.awaitView(fleet.leader(), view -> view.path("alarms").toString().contains("lost"));
+        assertServe(THREE, rival);
+        assertServe(THREE, fleet.publishBranch(ledger, rival, 1));
+    }
+
     /** They were only paused, so they still have the snapshot of their last tip, whose epoch now names another block. */
     @Test
     void replicasThatRanOnNeverAnswerFromALostTipThatHadTheSameEpoch() throws Exception {

@@ -125,6 +125,23 @@ class StoreDamageTest {
     }
 
     @Test
+    void aBadReadOfOnePartCostsNoOtherFile() throws IOException {
+        try (Snapshot snapshot = pinTip()) {
+            assertThat(refusals(snapshot)).isZero();
+            List<Path> others = new ArrayList<>(StoreFolder.list(folder.runs()));
+            Path damaged = others.removeFirst();
+            bucket.setAway(true);
+            Stores.truncate(damaged, 0);
+
+            refusals(snapshot);
+            scrubEverything();
+
+            assertThat(store.usage().damagedParts()).isEqualTo(1);
+            assertThat(others).isNotEmpty().allMatch(Files::exists);
+        }
+    }
+
+    @Test
     void runsThatAreCutShortWithTheArchiveAwayAreRefusedAndNeverReadAsEmpty() throws IOException {
         try (Snapshot snapshot = pinTip()) {
             assertThat(refusals(snapshot)).isZero();
