@@ -105,6 +105,11 @@ final class Injector {
             case PARTITION, MUTE, DEAF -> firewall.separate(nodes, step.kind());
             case DELAY -> Objects.requireNonNull(delayLine).delay(nodes, step.amount());
             case STALL -> each(nodes, node -> testbed.stallImports(node, step.lasts()), _ -> {});
+            case HUNG_DISK ->
+                each(
+                        nodes,
+                        node -> testbed.hangingDisks().hang(node.data()),
+                        node -> testbed.hangingDisks().resume(node.data()));
             case FULL_DISK -> {
                 List<Undo> undos = Collections.synchronizedList(new ArrayList<>());
                 Tasks.together(nodes, node -> undos.add(testbed.volumes().fill(node.data())));

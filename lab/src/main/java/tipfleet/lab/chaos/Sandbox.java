@@ -68,6 +68,11 @@ public final class Sandbox {
         Tools.run(command);
     }
 
+    /** Starts such a tool, and leaves it running. */
+    Process start(List<String> command) {
+        return Tools.start(new ProcessBuilder(command).inheritIO());
+    }
+
     /** Runs such a tool on a script. */
     void script(String script, Object... command) throws IOException, InterruptedException {
         Tools.feed(script, command);

@@ -51,6 +51,7 @@ record Step(Duration offset, FaultKind kind, List<String> targets, Duration last
         for (String target : targets) {
             require(pausesArchive || TARGET.matcher(target).matches(), "'" + target + "' is no target");
             require(kind != FaultKind.STALL || target.startsWith("replica"), "only replicas import");
+            require(kind != FaultKind.HUNG_DISK || target.startsWith("replica"), "only replicas' disks can be hung");
         }
         Duration amount = needsAmount ? Units.duration(words.group(6)) : Duration.ZERO;
         boolean backwards = "-".equals(words.group(5));

@@ -25,11 +25,15 @@ final class Testbed implements AutoCloseable {
     private final LocalFleet fleet;
     private final ApiClient api;
     private final Volumes volumes;
+    private final HangingDisks hangingDisks;
+    private final boolean disksMayHang;
     private final @Nullable WallClocks clocks;
     private boolean closed;
 
     Testbed(Sandbox sandbox, FleetSettings settings, FaultSchedule schedule) throws IOException, InterruptedException {
         volumes = new Volumes(sandbox, schedule);
+        hangingDisks = new HangingDisks(sandbox);
+        disksMayHang = schedule.has(FaultKind.HUNG_DISK);
         clocks = schedule.has(FaultKind.CLOCK_STEP)
                 ? new WallClocks(settings.directory().resolve("clocks"))
                 : null;
@@ -40,6 +44,9 @@ final class Testbed implements AutoCloseable {
 
     void startAll() throws IOException, InterruptedException {
         Tasks.together(fleet.nodes(), node -> volumes.mount(node.data()));
+        if (disksMayHang) {
+            Tasks.together(fleet.nodes(Role.REPLICA), node -> hangingDisks.mount(node.data()));
+        }
         Tasks.together(fleet.nodes(), this::start);
         fleet.awaitListening();
     }
@@ -75,6 +82,10 @@ final class Testbed implements AutoCloseable {
 
     Volumes volumes() {
         return volumes;
+    }
+
+    HangingDisks hangingDisks() {
+        return hangingDisks;
     }
 
     void setClock(LocalNode node, Duration offset) throws IOException {
@@ -119,6 +130,7 @@ final class Testbed implements AutoCloseable {
         }
         closed = true;
         api.close();
+        hangingDisks.close();
         // A paused node would not act on a request to stop, and nothing of a run's state is worth stopping gently for.
         fleet.nodes().stream().filter(LocalNode::isAlive).forEach(LocalNode::kill);
         fleet.close();

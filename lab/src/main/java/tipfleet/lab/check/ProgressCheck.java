@@ -88,7 +88,7 @@ final class ProgressCheck {
     }
 
     private static boolean stopsImports(FaultKind kind) {
-        return kind.removes() || kind == FaultKind.STALL;
+        return kind.removes() || kind.stopsImports();
     }
 
     /** Whatever the cause, the tip never stands still for long while a newer block waits. */
@@ -133,7 +133,7 @@ final class ProgressCheck {
         }
         // A stuck replica's time runs from when most others hold a block that it lacks.
         long mostHold = hasLogs() ? spread.of(missed.get()).most() : arrived(missed.get()) + usualLag;
-        long start = fault.kind() == FaultKind.STALL ? mostHold : fault.startMicros();
+        long start = fault.kind().stopsImports() ? mostHold : fault.startMicros();
         long releaseBy = Math.max(start + Limits.RELEASE, arrived(missed.get()) + Limits.IMPORT);
         long catchUpBy = Math.max(start + Limits.CATCH_UP, releaseBy);
         if (new Period(start, catchUpBy).overlapsAny(mayWait) || !run.watched().contains(start)) {

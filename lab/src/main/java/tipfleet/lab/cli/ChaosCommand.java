@@ -97,6 +97,12 @@ final class ChaosCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ChaosSettings settings = settings();
+        if (settings.schedule().has(FaultKind.HUNG_DISK)
+                && (settings.schedule().has(FaultKind.POWER_LOSS)
+                        || settings.schedule().has(FaultKind.FULL_DISK))) {
+            throw new SetupException(
+                    "a run with hung-disk can have no power-loss or full-disk, which need other volumes");
+        }
         if (!Sandbox.isInside()) {
             if (settings.schedule().has(FaultKind.POWER_LOSS) && !Sandbox.isRoot()) {
                 throw new SetupException("power loss needs root, to mount each node's disk on a loop device");

@@ -31,6 +31,8 @@ public enum FaultKind {
     /** Killed, to come back with bytes changed in its files. */
     DAMAGE,
     FULL_DISK,
+    /** No read or write of its disk returns. */
+    HUNG_DISK,
     /** Its wall clock jumps. That impairs nothing, and lasts until the clock is known to be right, whatever is healed. */
     CLOCK_STEP;
 
@@ -59,6 +61,11 @@ public enum FaultKind {
     /** Whether no exchange crosses between these nodes and the others. */
     public boolean separates() {
         return this == PARTITION || this == MUTE || this == DEAF || this == ISOLATE;
+    }
+
+    /** Whether the node may go on renewing its lease while it imports nothing. */
+    public boolean stopsImports() {
+        return this == STALL || this == HUNG_DISK;
     }
 
     /** Whether the node is out of the fleet: dead, leaving, paused or cut off. */

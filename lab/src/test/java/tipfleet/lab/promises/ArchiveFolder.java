@@ -68,6 +68,10 @@ final class ArchiveFolder {
                 List::isEmpty);
     }
 
+    List<Path> catalogs() {
+        return files("catalogs");
+    }
+
     void awaitSealedHistory() {
         UpFleet.eventually(() -> files("catalogs"), catalogs -> !catalogs.isEmpty());
     }

@@ -58,6 +58,30 @@ class ChaosIT {
         assertThat(chaos.out()).startsWith(again.out());
     }
 
+    /**
+     * With no new blocks, only the replica's own word can take it out. The young generation is made large, since a collection
+     * would wait for the thread that is in the page fault, and the whole replica would then act as a paused one.
+     */
+    @Test
+    void aReplicaWhoseDiskHangsRefusesPromptlyAndStopsBeingAHolder() throws Exception {
+        Path script = Files.writeString(directory.resolve("script.txt"), """
+                hung-disk replica-0 for 6s
+                pause ledger + 1s hung-disk replica-1 for 8s
+                """);
+        Path run = directory.resolve("run");
+        ProcessBuilder command =
+                Launcher.command("chaos", "--dir", run, "--script", script, "--replicas", 3, "--rate", 300);
+        command.environment().put("_JAVA_OPTIONS", "-Xms700m -Xmn600m -Xmx1g");
+
+        Launcher.Result chaos = Launcher.run(command);
+
+        assertThat(chaos.status()).as("%s%s", chaos.err(), chaos.out()).isZero();
+        assertThat(chaos.out()).contains("hung-disk replica-0: let go after");
+        assertThat(run.resolve("logs/replica-1.log"))
+                .content()
+                .containsSubsequence("a query thread is stuck", "refusing queries", "runs again", "serving");
+    }
+
     @Test
     void aFolderThatHoldsAnythingIsLeftAlone() throws Exception {
         Files.writeString(directory.resolve("precious"), "data");

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.MemberStatus;
 import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.log.Command;
@@ -27,6 +28,7 @@ import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
+import tipfleet.storage.archive.Archive;
 
 /** The admin API. A follower passes on to the leader what only that node knows or can do. */
 final class AdminRoutes {
@@ -42,8 +44,10 @@ final class AdminRoutes {
     private final MoveRegister moves;
     private final FleetReporter reporter;
     private final ApiClient api;
+    private final Archive archive;
 
-    AdminRoutes(CoordinatorHost host, MoveRegister moves, FleetReporter reporter, ApiClient api) {
+    AdminRoutes(CoordinatorHost host, MoveRegister moves, FleetReporter reporter, ApiClient api, Archive archive) {
+        this.archive = archive;
         this.host = host;
         this.member = host.member();
         this.moves = moves;
@@ -113,6 +117,9 @@ final class AdminRoutes {
 
     private void restore(ApiCall call) throws IOException {
         LOG.warn("an operator has asked for a restore from the archive");
+        if (member.status().role() == MemberStatus.Role.BLANK) {
+            CopiedArchive.trimToNewestRecord(archive);
+        }
         member.restore();
         call.respondJson(200, Map.of());
     }

@@ -99,7 +99,7 @@ public final class CoordinatorNode implements AutoCloseable {
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, traffic, host.leases());
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
-        new AdminRoutes(host, moves, reporter, api)
+        new AdminRoutes(host, moves, reporter, api, archive)
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics));
         StatusPage.addTo(admin);
 

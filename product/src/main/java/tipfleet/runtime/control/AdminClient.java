@@ -63,7 +63,7 @@ public final class AdminClient {
         List<String> failures = new ArrayList<>();
         for (URI node : nodes) {
             try {
-                api.post(node.resolve("/v1/restore"), Map.of(), Map.class, VIEW_TIMEOUT);
+                api.post(node.resolve("/v1/restore"), Map.of(), Map.class, CHANGE_TIMEOUT);
             } catch (IOException e) {
                 failures.add(e.getMessage());
             }

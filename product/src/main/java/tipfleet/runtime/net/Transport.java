@@ -1,9 +1,12 @@
 package tipfleet.runtime.net;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -13,15 +16,20 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import io.netty.util.concurrent.EventExecutorChooserFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import tipfleet.runtime.os.Libc;
 import tipfleet.runtime.os.LowPriority;
 
 /** The one place that names Netty's transport and socket options. */
@@ -34,6 +42,10 @@ public final class Transport {
     /** Holds the loop, so that a process without APIs never starts it. */
     private static final class Api {
         static final EventLoop LOOP = eventLoops("api", 1).next();
+    }
+
+    private static final class Duplicate {
+        static final MethodHandle DUP = Libc.function("dup", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     }
 
     /** The one loop of all of a process's {@link ApiServer}s and HTTP clients. It only moves bytes. */
@@ -88,6 +100,29 @@ public final class Transport {
         return bound.channel();
     }
 
+    /** Another channel on a listener's socket. It accepts only while its auto-read is on, which it is not at first. */
+    public static Channel secondListener(Channel listener, EventLoop loop, ChannelHandler accepted) {
+        int copy;
+        try {
+            copy = (int) Duplicate.DUP.invokeExact(((UnixChannel) listener).fd().intValue());
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call dup", e);
+        }
+        Channel second = new EpollServerSocketChannel(copy);
+        second.config().setAutoRead(false);
+        second.pipeline().addLast(accepted);
+        return loop.register(second).syncUninterruptibly().channel();
+    }
+
+    /** Ends a connection for both sides without the help of its event loop, which sees the end later and closes it. */
+    public static void breakConnection(Channel connection) {
+        try {
+            ((Socket) ((UnixChannel) connection).fd()).shutdown();
+        } catch (IOException _) {
+            // It has ended already.
+        }
+    }
+
     /** A client whose channels are set up by {@code created} before they connect. */
     public static Bootstrap client(EventLoopGroup loops, Consumer<Channel> created) {
         return new Bootstrap()
@@ -104,7 +139,7 @@ public final class Transport {
                 new IOException(cause));
     }
 
-    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setup) {
+    public static ChannelInitializer<Channel> initializer(Consumer<Channel> setup) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {

@@ -77,6 +77,11 @@ public final class QueryServer implements AutoCloseable {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
+    /** Has that loop, which must never read a disk, stand in while one of the port's is stuck. Close the result first. */
+    public Standby standby(EventLoop loop) {
+        return new Standby(loop, listener, dispatchers.keySet(), port);
+    }
+
     /** Tells the tip stream that the gate may admit a new tip. Never blocks; any thread may call it. */
     public void tipChanged() {
         dispatchers.values().forEach(dispatcher -> dispatcher.execute(dispatcher::wakeStreams));
@@ -97,9 +102,13 @@ public final class QueryServer implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
+        accept(channel, Objects.requireNonNull(dispatchers.get(channel.eventLoop())));
+    }
+
+    static void accept(Channel channel, Dispatcher dispatcher) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 2048, READ_BYTES));
-        Objects.requireNonNull(dispatchers.get(channel.eventLoop())).accept((DuplexChannel) channel);
+        dispatcher.accept((DuplexChannel) channel);
     }
 
     private void stopDispatchers() {

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Endpoint;
@@ -22,12 +24,14 @@ import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.DataDirectory;
+import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.answer.SnapshotSource;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
+import tipfleet.serving.http.Standby;
 import tipfleet.serving.peer.OwnerSearches;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.relay.Relay;
@@ -40,6 +44,8 @@ public final class Replica implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(1);
 
+    private static final long DISK_CHECK_MILLIS = 500;
+
     private final Resources parts;
     private final ReplicaSettings settings;
     private final Membership membership;
@@ -51,6 +57,7 @@ public final class Replica implements AutoCloseable {
     private final SessionHost session;
     private final SnapshotSource source;
     private final QueryServer queries;
+    private final Standby standby;
     private final ProgressReport report;
 
     private Replica(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, Resources parts)
@@ -99,6 +106,10 @@ public final class Replica implements AutoCloseable {
                 source,
                 store::search,
                 loops.queries());
+        standby = queries.standby(control);
+        Future<?> diskCheck = control.scheduleWithFixedDelay(
+                Lifecycle.orCrash(this::reportIfHung), 0, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        parts.add(() -> diskCheck.cancel(false));
         peerApi.start();
         importer.start();
         upkeep.start();
@@ -124,6 +135,7 @@ public final class Replica implements AutoCloseable {
         try (parts) {
             queries.drain();
             Thread.sleep(session.gate().ready() ? settings.drainTime() : Duration.ZERO);
+            standby.close();
             queries.close();
             session.leave(LEAVE_PATIENCE);
         } catch (InterruptedException e) {
@@ -134,15 +146,22 @@ public final class Replica implements AutoCloseable {
     private void progressed(Importer.Progress progress) {
         source.importsFirst.setLacking(progress.lacksHead());
         String status = report.update(progress);
-        if (source.isHung()) {
-            session.report(null, "a read from its disk has hung", describe());
-        } else {
+        if (!reportIfHung()) {
             session.report(progress.holdings(), status, describe());
         }
     }
 
     private void wakeUpkeep() {
         upkeep.wake();
+    }
+
+    /** The control loop calls it too, since the importer is likely to hang on the same disk. */
+    private boolean reportIfHung() {
+        boolean hung = source.isHung() || standby.isHung();
+        if (hung) {
+            session.report(null, "a read from its disk has hung", describe());
+        }
+        return hung;
     }
 
     private NodeReport describe() {

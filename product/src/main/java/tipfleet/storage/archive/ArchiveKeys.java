@@ -13,6 +13,9 @@ import tipfleet.protocol.ledger.Hash;
  */
 public final class ArchiveKeys {
     public static final String MARKER = "tipfleet-archive";
+    /** An operator's tool makes it. While it exists, no run or catalog is deleted. */
+    public static final String HOLD = "hold";
+
     public static final String CLAIMS = "claims/";
     public static final String RECORDS = "records/";
     public static final String BLOCKS = "blocks/";

@@ -3,6 +3,9 @@ package tipfleet.storage.history;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.run.Catalog;
@@ -15,6 +18,7 @@ import tipfleet.storage.run.SortedRun;
  * One thread owns it.
  */
 final class ArchiveCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveCollector.class);
     private static final int DELETIONS_AT_ONCE = 8;
 
     /** Sorts after every part's name. */
@@ -44,7 +48,11 @@ final class ArchiveCollector {
             return TaskStep.IDLE;
         }
         if (listedTo != null) {
-            collectPage(listedTo);
+            if (isHeld()) {
+                listedTo = null;
+            } else {
+                collectPage(listedTo);
+            }
             return TaskStep.WORKED;
         }
         long now = timing.clock().getAsLong();
@@ -52,7 +60,9 @@ final class ArchiveCollector {
             return TaskStep.IDLE;
         }
         Catalog present = catalogs.read();
-        catalogs.collect();
+        if (!isHeld()) {
+            catalogs.collect();
+        }
         lasting = noted == null
                 ? List.of()
                 : noted.runs().stream()
@@ -63,6 +73,15 @@ final class ArchiveCollector {
         noted = present;
         notedNanos = timing.clock().getAsLong();
         return TaskStep.WORKED;
+    }
+
+    /** A backup is being copied, and needs every run that the catalog named when it began. */
+    private boolean isHeld() throws IOException {
+        boolean held = archive.stat(ArchiveKeys.HOLD, ArchivedRuns.TIMEOUT).isPresent();
+        if (held) {
+            LOG.info("deleting nothing from the archive while it has the object `{}`", ArchiveKeys.HOLD);
+        }
+        return held;
     }
 
     private void collectPage(String after) throws IOException {

@@ -41,6 +41,18 @@ public final class ArchivedCatalogs {
         return read(archive.list(PREFIX, null, KEPT, TIMEOUT));
     }
 
+    /** One catalog in the archive, and how many entries of the settled log it accounts for. */
+    public record Listed(String key, long settledCount) {}
+
+    /** All of them, best first. */
+    public List<Listed> list() throws IOException {
+        return archive.listAll(PREFIX, TIMEOUT).stream()
+                .map(StoredObject::key)
+                .map(key -> new Listed(
+                        key, ~HexFormat.fromHexDigitsToLong(key, PREFIX.length(), PREFIX.length() + 2 * Long.BYTES)))
+                .toList();
+    }
+
     /** All that has been read or published so far. */
     Catalog newest() {
         return newest;

@@ -126,8 +126,11 @@ final class Settler {
 
     private void release(List<Settled> entries) throws IOException {
         for (Settled entry : entries) {
-            if (entry.abandoned() || !sealed.get().caches(entry.block().height())) {
-                retire(entry.block().hash());
+            // A refill may be putting the same block back in the cache.
+            synchronized (sealed) {
+                if (entry.abandoned() || !sealed.get().caches(entry.block().height())) {
+                    retire(entry.block().hash());
+                }
             }
             files.unmark(entry.block());
         }

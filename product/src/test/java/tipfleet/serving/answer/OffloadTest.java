@@ -5,6 +5,7 @@ import static tipfleet.serving.api.Sample.A9;
 import static tipfleet.serving.api.Sample.BOB;
 import static tipfleet.serving.http.TestServer.eventually;
 
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.http.Standby;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 import tipfleet.storage.history.HistoryUnavailableException;
@@ -123,6 +126,30 @@ class OffloadTest {
 
         eventually().until(replica.gate::pins, pins -> pins == 0);
         assertThat(replica.metrics()).contains("{reason=\"hung_up\"}").doesNotContain("{reason=\"timeout\"}");
+    }
+
+    @Test
+    void whileTheLoopItselfIsStuckItsClientsAreLetGoAndAnotherLoopRefuses() throws IOException {
+        EventLoopGroup spare = Transport.eventLoops("spare", 1);
+        try (Standby standby = replica.server.standby(spare.next())) {
+            Wire stuck = replica.connect();
+            assertThat(stuck.get("/v1/tip").status()).isEqualTo(200);
+            replica.snapshot.duringRead = disk::acquireUninterruptibly;
+
+            stuck.send(BLOCK);
+
+            assertThat(stuck.closedByServer()).isTrue();
+            assertThat(replica.connect().get("/v1/tip").at("/error/code")).isEqualTo("timeout");
+            assertThat(replica.connect().get("/health/ready").status()).isEqualTo(503);
+            eventually().until(standby::isHung);
+            freeReads();
+            eventually()
+                    .ignoreExceptions()
+                    .until(() -> replica.connect().get("/v1/blocks/8").status() == 200);
+            assertThat(standby.isHung()).isFalse();
+        } finally {
+            Transport.stop(spare);
+        }
     }
 
     @Test

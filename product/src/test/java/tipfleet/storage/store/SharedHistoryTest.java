@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.history.ArchivedCatalogs;
 import tipfleet.storage.history.NotCoveredException;
@@ -183,6 +184,23 @@ class SharedHistoryTest {
             assertThat(fleet.stores.get("replica-0").counters().collectedObjects.sum())
                     .isPositive();
             assertThat(fleet.refusals("replica-1")).isZero();
+        }
+    }
+
+    @Test
+    void nothingLeavesTheArchiveWhileABackupHoldsIt() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 5, 2, TIGHT)) {
+            fleet.grow(10);
+            fleet.bucket.put(ArchiveKeys.HOLD, new byte[0], Archives.TIMEOUT);
+            List<String> before = fleet.bucket.keys();
+            fleet.grow(30);
+            fleet.rest();
+            assertThat(fleet.bucket.keys()).containsAll(before);
+
+            fleet.bucket.delete(ArchiveKeys.HOLD, Archives.TIMEOUT);
+            fleet.rest();
+            assertThat(fleet.stores.get("replica-0").counters().collectedObjects.sum())
+                    .isPositive();
         }
     }
 
