@@ -21,8 +21,8 @@ import tipfleet.storage.blockjson.MalformedBlockException;
 
 /** {@code POST /v1/blocks}. */
 final class PublishRoute implements ApiServer.Handler {
-    /** A branch's posts may overlap. So a block waits this long for an unknown parent, if another post may be bringing it. */
-    private static final Duration PARENT_WAIT = Duration.ofSeconds(1);
+    /** A branch's posts may overlap. So a block waits up to this long for an unknown parent, while another post may bring it. */
+    private static final Duration PARENT_WAIT = Duration.ofSeconds(3);
 
     private final AtomicInteger postsUnderWay = new AtomicInteger();
     private final BodyBudget budget;
@@ -92,7 +92,8 @@ final class PublishRoute implements ApiServer.Handler {
 
     private void awaitParent(Block block) throws InterruptedException {
         registrar.await(PARENT_WAIT, chain -> {
-            boolean mayCome = chain.known(block.parent()) == null
+            boolean mayCome = postsUnderWay.get() > 1
+                    && chain.known(block.parent()) == null
                     && chain.known(block.hash()) == null
                     && block.height() - 1 > ChainViews.finalHeight(chain);
             return mayCome ? null : chain;

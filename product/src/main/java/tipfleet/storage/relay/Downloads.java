@@ -101,6 +101,7 @@ final class Downloads implements Connection.Handler {
             }
             case Message.Push chunk -> {
                 receiver.takePushed(source, chunk);
+                watchForStalls();
                 return;
             }
             case Message.Manifest manifest -> receiver.manifest(manifest.chunks());

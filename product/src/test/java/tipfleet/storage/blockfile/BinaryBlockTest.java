@@ -54,6 +54,16 @@ class BinaryBlockTest {
     }
 
     @Test
+    void valuesThatStraddleOrOutgrowTheReadersBufferComeBackUnchanged() {
+        Block many = new RandomBlocks(1, 500, 50).withTransfers().block(5, PARENT, 3_000);
+        Block large =
+                new Block(5, HASH, PARENT, 0, many.transactions(), many.accounts(), Bytes.wrap(new byte[300_000]));
+
+        assertThat(BinaryBlock.parse(BinaryBlock.toBytes(many))).isEqualTo(many);
+        assertThat(BinaryBlock.parse(BinaryBlock.toBytes(large))).isEqualTo(large);
+    }
+
+    @Test
     void aBodyOfAnyOtherLengthIsRefused() {
         byte[] bytes =
                 BinaryBlock.toBytes(new RandomBlocks(1, 4, 4).withTransfers().block(5, PARENT, 3));
