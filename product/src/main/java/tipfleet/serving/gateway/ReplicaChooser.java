@@ -35,6 +35,9 @@ final class ReplicaChooser {
     private long batchNanos;
     private int batchCalls;
 
+    /** No replica kept up when the packet was begun, which is when sharing packets matters most. */
+    private boolean batchIsLastResort;
+
     ReplicaChooser(ReplicaPool replicas, FleetIdentity fleet) {
         this.replicas = replicas;
         this.fleet = fleet;
@@ -55,7 +58,7 @@ final class ReplicaChooser {
         var choice = new Choice(share, nowNanos, lateNanos, needed, allowed);
         int shard = share.owners().isShared() ? shardOf(route) : ANY_SHARD;
         ReplicaLink open = nowNanos - batchNanos < LinkPacer.TICK_NANOS && batchCalls < MAX_BATCH ? batchLink : null;
-        if (shard == ANY_SHARD && open != null && choice.isWarm(open)) {
+        if (shard == ANY_SHARD && open != null && (batchIsLastResort ? needed && choice.isOpen(open) : choice.isWarm(open))) {
             batchCalls++;
             return open;
         }
@@ -64,6 +67,7 @@ final class ReplicaChooser {
             batchLink = chosen;
             batchNanos = nowNanos;
             batchCalls = 1;
+            batchIsLastResort = shard == ANY_SHARD && chosen != null && !choice.keepsUp(chosen);
         }
         return chosen;
     }

@@ -1,26 +1,40 @@
 package tipfleet.serving.link;
 
+import java.util.function.DoubleSupplier;
 import java.util.concurrent.TimeUnit;
 
 /**
  * How many of its gateways' ticks a replica asks each to leave between two writes. On a small machine the packets cost
- * more than the queries, and 1,500 a second take a tenth of its core. Any thread may use it.
+ * several times what the queries do. Any thread may use it.
  */
 final class PacketRate {
+    /** A replica asks for more than this only while its machine has no time to spare. */
     static final int MAX_TICKS = 3;
-    static final int HIGH_PER_SECOND = 1500;
 
-    /** Below half of the high mark, since going from two ticks to one may double the rate. */
-    static final int LOW_PER_SECOND = 700;
+    /**
+     * Over {@code high} reads a second for each core, the pause grows by a step. Under half of that it shrinks by one tick,
+     * since going from two ticks to one may double the rate.
+     */
+    private record Limits(int high, int step, int maxTicks) {}
 
+    private static final Limits USUAL = new Limits(1500, 1, MAX_TICKS);
+
+    /** A full core makes calls queue for hundreds of milliseconds, so these pauses are the shorter wait. */
+    private static final Limits STARVED = new Limits(500, 3, 15);
+
+    private static final double STARVED_UNDER_IDLE = 0.1;
+    private static final double RECOVERED_OVER_IDLE = 0.3;
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final int cores;
+    private final DoubleSupplier idleShare;
+    private Limits limits = USUAL;
     private long sinceNanos;
     private int packets;
     private int ticks;
 
-    PacketRate(int cores, long nowNanos) {
+    PacketRate(int cores, DoubleSupplier idleShare, long nowNanos) {
+        this.idleShare = idleShare;
         this.cores = cores;
         sinceNanos = nowNanos;
     }
@@ -30,8 +44,10 @@ final class PacketRate {
         packets++;
         if (nowNanos - sinceNanos >= PERIOD_NANOS) {
             double perSecond = packets * 1e9 / (nowNanos - sinceNanos) / cores;
-            int step = perSecond > HIGH_PER_SECOND ? 1 : perSecond < LOW_PER_SECOND ? -1 : 0;
-            ticks = Math.clamp(ticks + step, 0, MAX_TICKS);
+            double idle = idleShare.getAsDouble();
+            limits = idle < STARVED_UNDER_IDLE ? STARVED : idle > RECOVERED_OVER_IDLE ? USUAL : limits;
+            int step = perSecond > limits.high() ? limits.step() : 2 * perSecond < limits.high() ? -1 : 0;
+            ticks = Math.clamp(ticks + step, 0, limits.maxTicks());
             sinceNanos = nowNanos;
             packets = 0;
         }

@@ -159,6 +159,7 @@ public final class ReplicaLink implements AutoCloseable {
     public boolean keepsUp(long nowNanos, long lateNanos) {
         return Math.max(silenceNanos(nowNanos), backlog.nanos(nowNanos)) < lateNanos
                 && outstanding() < FEW_CALLS
+                && status.ticks() <= PacketRate.MAX_TICKS
                 && nowNanos - restingNanos >= REST_NANOS;
     }
 

@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
 
@@ -272,6 +273,31 @@ class GatewayTest {
         }
 
         assertThat(front.send(get("/v1/tip")).at("/error/code")).isEqualTo("history_unavailable");
+    }
+
+    @Test
+    void replicaThatIsFarBehindGetsNoMoreCallsAndServesAgainAfterwards() throws IOException {
+        onlyFirst();
+        first.mood = Mood.SLOW;
+        List<Wire> crowd = new ArrayList<>();
+        try {
+            while (crowd.size() < 300) {
+                crowd.add(new Wire(front.port()).send(get("/v1/blocks/" + crowd.size())));
+            }
+            eventually().until(() -> {
+                crowd.add(new Wire(front.port()).send(get("/v1/blocks/" + crowd.size())));
+                crowd.add(new Wire(front.port()).send(get("/v1/blocks/" + crowd.size())));
+                return front.send(get("/metrics")).body().contains("refusals_total{reason=\"overloaded\"}");
+            });
+        } finally {
+            for (Wire client : crowd) {
+                client.close();
+            }
+        }
+        first.mood = Mood.ANSWERING;
+
+        assertThat(first.calls.get()).isLessThan(crowd.size());
+        eventually().until(() -> front.send(get("/v1/tip")).status() == 200);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
@@ -41,6 +42,8 @@ final class ScriptedReplica implements AutoCloseable {
     /** Only the last says that it is not ready. */
     enum Mood {
         ANSWERING,
+        /** Takes 5 ms of its loop for each call, and its answers are large enough to leave as they are made. */
+        SLOW,
         REFUSING,
         HANGING_UP,
         BABBLING,
@@ -153,13 +156,17 @@ final class ScriptedReplica implements AutoCloseable {
         calls.incrementAndGet();
         String echo = name + " " + epoch + " " + call.target()
                 + new String(call.body().array(), UTF_8);
-        String padded = call.route() instanceof Route.BlockTransactions ? echo + " ".repeat(300_000) : echo;
+        String padded = echo + " ".repeat(call.route() instanceof Route.BlockTransactions ? 300_000 : mood == Mood.SLOW ? 40_000 : 0);
         String event = "event: tip\ndata: " + name + (flooding ? " ".repeat(50_000) + "\n\n\n+here" : "\n\n\n=here");
         String body = call.route() instanceof Route.Stream ? event : padded;
         Runnable answer = () ->
                 to.answered(new TipName(epoch, new BlockName(0, block)), new Answer(Status.OK, UTF_8.encode(body)));
         switch (mood == Mood.ERRATIC ? drawMood() : mood) {
             case ANSWERING -> answer.run();
+            case SLOW -> {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+                answer.run();
+            }
             case REFUSING, UNREADY -> to.refused(refusal);
             case HANGING_UP -> links.forEach(Channel::close);
             case BABBLING -> links.forEach(link -> link.writeAndFlush(Unpooled.copiedBuffer("SSH-2.0\r\n", UTF_8)));

@@ -6,10 +6,11 @@ import org.junit.jupiter.api.Test;
 
 class PacketRateTest {
     private long nowNanos;
+    private double idleShare = 0.5;
 
     @Test
     void busyReplicaAsksForLongerPausesUntilItsPacketsAreFewEnoughAndLaterForShortOnes() {
-        PacketRate rate = new PacketRate(1, nowNanos);
+        PacketRate rate = new PacketRate(1, () -> idleShare, nowNanos);
 
         assertThat(ticksAfter(rate, 1, 500)).isZero();
         assertThat(ticksAfter(rate, 1, 20_000)).isEqualTo(1);
@@ -19,8 +20,21 @@ class PacketRateTest {
     }
 
     @Test
+    void replicaWithNoTimeToSpareAsksForLongPausesUntilItHasPlenty() {
+        PacketRate rate = new PacketRate(1, () -> idleShare, nowNanos);
+        idleShare = 0.05;
+
+        assertThat(ticksAfter(rate, 4, 300)).isZero();
+        assertThat(ticksAfter(rate, 4, 900)).isEqualTo(9);
+        idleShare = 0.2;
+        assertThat(ticksAfter(rate, 4, 900)).isEqualTo(9);
+        idleShare = 0.4;
+        assertThat(ticksAfter(rate, 4, 900)).isLessThanOrEqualTo(PacketRate.MAX_TICKS);
+    }
+
+    @Test
     void largeMachineTakesMorePackets() {
-        assertThat(ticksAfter(new PacketRate(16, nowNanos), 18, 20_000)).isZero();
+        assertThat(ticksAfter(new PacketRate(16, () -> idleShare, nowNanos), 18, 20_000)).isZero();
     }
 
     /** Gateways that each write as often as they may and have a call, for ten seconds. */
