@@ -17,7 +17,7 @@ public final class AnswerCache<T> {
     private static final int MAX_BYTES = 32 << 20;
     private static final int MAX_BODY_BYTES = 128 << 10;
     private static final int MAX_ENTRIES = 8192;
-    private static final int REMEMBERED_MISSES = 4096;
+    private static final int REMEMBERED_MISSES = 65_536;
 
     /** Room is given back this seldom, since growing again copies the bodies on the event loop. */
     static final int TIPS_PER_SHRINK = 64;
