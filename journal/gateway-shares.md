@@ -1,7 +1,7 @@
 # How many replicas one gateway should talk to
 
 Outcome: at 400 replicas, a gateway that links to all of them has a p99 near 100 ms, and one that links to a quarter has about
-30 ms. Large fleets give each gateway a share, and route by key inside it. That is still five times a bare server's wait.
+30 ms. So the coordinator deals each gateway a share, from the gateways' rates, out of cells that each hold all of history.
 
 ## The problem
 
@@ -36,15 +36,31 @@ calculation nine shards in ten have an owner in any quarter.
 
 Routing by key stays the default.
 
-## What changed
+`--routing any` was then removed; `820f95a` has it.
 
-A share was every Nth replica of the roster. One replica leaving would have moved every later one to another gateway, and made each
-gateway replace its links in the middle of a fault. A share is now a stretch of the roster, which moves by one replica at most.
+## From a setting to a default
 
-## What is left
+The first shares were a setting, `--share K/N`, and a stretch of the live roster. That had four faults. Nobody gets it by default. A dead
+gateway leaves its share idle and overloads the others. One shard in ten has no owner in a quarter of the fleet. And when 60% of the replicas
+died, every stretch moved, so all gateways opened new links in the worst second.
 
-The share is a setting, because a gateway does not know how many others there are. The coordinator does, and should deal the
-shares. A random hundred for each gateway needs no setting, but by calculation it would load some replicas twice as much as the mean.
+| Way to deal shares | Verdict |
+| --- | --- |
+| A random hundred for each gateway | No coordination, but by calculation some replicas get twice the mean load |
+| Gateways move away from replicas that report a high load | Not built. It needs links to the replicas that one is not using, and sixteen controllers that act on one signal overshoot together |
+| The coordinator numbers the gateways, K of N | Uneven as soon as their rates are, and it breaks shards apart unless N divides the fleet well |
+| Shares in the Raft log | A log entry a second, for a hint that may be wrong without harm |
+| **Each node lays the reported rates end to end, and each gateway matches its stretch with the cells** | Chosen. One small message a second, and no state that must survive |
 
-The rest of the gap to a bare server begins with the poll. A cached answer's median is over 5 ms here, where a bare round trip is
-1.4 ms. Leases on two clocks would take the poll off the usual path. They have not been built.
+A cell has one owner of every shard, so routing by key never leaves a share. Cells are drawn by hash and differ in size by about 14%, which is why they are matched by
+length and not counted. In `ShareDealerTest`, with 150 to 1,000 replicas and 1 to 40 gateways whose rates differ up to tenfold, every cell's load for each replica is within 7% of the
+mean. What is left comes from dropping slivers, which are not worth 50 links.
+
+**Which length.** Counting only live replicas would keep the load even through a fault, but it moves boundaries, and so links, just when new connections cost most.
+So a cell's length includes those that left in the last minute. The unevenness is then absorbed call by call, since a call whose cell does not keep up goes to the spare.
+
+**How far to widen.** Our first plan linked the whole fleet when a share was in trouble. But a saturated share usually means a saturated fleet, and then every gateway would
+open 300 links to no purpose. So saturation adds one cell, and only a share that does not serve at all keeps widening.
+
+**Why a small fleet is used whole.** Under 142 replicas a shard has two owners, and under pressure the second evicts old history first. Halving 80 replicas between
+gateways would send half the old queries to second owners. It would also save little: at 30,000 requests/s, calls for owners come to 350 a second on each of 40 links, so few share a packet either way.

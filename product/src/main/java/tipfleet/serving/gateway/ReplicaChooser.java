@@ -58,7 +58,9 @@ final class ReplicaChooser {
         var choice = new Choice(share, nowNanos, lateNanos, needed, allowed);
         int shard = share.owners().isShared() ? shardOf(route) : ANY_SHARD;
         ReplicaLink open = nowNanos - batchNanos < LinkPacer.TICK_NANOS && batchCalls < MAX_BATCH ? batchLink : null;
-        if (shard == ANY_SHARD && open != null && (batchIsLastResort ? needed && choice.isOpen(open) : choice.isWarm(open))) {
+        if (shard == ANY_SHARD
+                && open != null
+                && (batchIsLastResort ? needed && choice.isOpen(open) : choice.isWarm(open))) {
             batchCalls++;
             return open;
         }

@@ -1,11 +1,11 @@
 package tipfleet.serving.link;
 
-import tipfleet.runtime.os.Headroom;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequest;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.QueryMetrics;
@@ -26,7 +26,8 @@ public final class LinkUpgrade implements Upgrade {
     final Answers answers;
     final QueryMetrics metrics;
     final ByteBudget largeAnswers = new ByteBudget(MAX_QUEUED_BYTES);
-    final PacketRate packets = new PacketRate(Runtime.getRuntime().availableProcessors(), Headroom::idleShare, System.nanoTime());
+    final PacketRate packets =
+            new PacketRate(Runtime.getRuntime().availableProcessors(), Headroom::idleShare, System.nanoTime());
     private final Network network;
 
     public LinkUpgrade(String replicaId, Network network, Answers answers, QueryMetrics metrics) {

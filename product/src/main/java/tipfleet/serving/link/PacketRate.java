@@ -1,7 +1,7 @@
 package tipfleet.serving.link;
 
-import java.util.function.DoubleSupplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
  * How many of its gateways' ticks a replica asks each to leave between two writes. On a small machine the packets cost

@@ -1,6 +1,5 @@
 package tipfleet.serving.gateway;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
@@ -16,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Network;
@@ -156,7 +156,12 @@ final class ScriptedReplica implements AutoCloseable {
         calls.incrementAndGet();
         String echo = name + " " + epoch + " " + call.target()
                 + new String(call.body().array(), UTF_8);
-        String padded = echo + " ".repeat(call.route() instanceof Route.BlockTransactions ? 300_000 : mood == Mood.SLOW ? 40_000 : 0);
+        String padded = echo
+                + " "
+                        .repeat(
+                                call.route() instanceof Route.BlockTransactions
+                                        ? 300_000
+                                        : mood == Mood.SLOW ? 40_000 : 0);
         String event = "event: tip\ndata: " + name + (flooding ? " ".repeat(50_000) + "\n\n\n+here" : "\n\n\n=here");
         String body = call.route() instanceof Route.Stream ? event : padded;
         Runnable answer = () ->

@@ -34,7 +34,8 @@ class PacketRateTest {
 
     @Test
     void largeMachineTakesMorePackets() {
-        assertThat(ticksAfter(new PacketRate(16, () -> idleShare, nowNanos), 18, 20_000)).isZero();
+        assertThat(ticksAfter(new PacketRate(16, () -> idleShare, nowNanos), 18, 20_000))
+                .isZero();
     }
 
     /** Gateways that each write as often as they may and have a call, for ten seconds. */
