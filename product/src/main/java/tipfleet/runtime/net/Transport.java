@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -112,6 +113,14 @@ public final class Transport {
         second.config().setAutoRead(false);
         second.pipeline().addLast(accepted);
         return loop.register(second).syncUninterruptibly().channel();
+    }
+
+    /** How long ago the kernel last received bytes on a connection, to within a few milliseconds; zero if it is closed. */
+    public static Duration sinceLastBytes(Channel connection) {
+        return Duration.ofMillis(
+                connection.isOpen()
+                        ? ((EpollSocketChannel) connection).tcpInfo().lastDataRecv()
+                        : 0);
     }
 
     /** Ends a connection for both sides without the help of its event loop, which sees the end later and closes it. */

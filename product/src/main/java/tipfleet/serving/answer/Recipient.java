@@ -22,6 +22,11 @@ public interface Recipient {
 
     void refused(Refused refused);
 
+    /** Since when the client has been waiting for this call, which its deadlines count from. Ask when the call begins. */
+    default long waitingSinceNanos() {
+        return System.nanoTime();
+    }
+
     /** The call has turned out to be a great deal of work, and may take up to ten seconds more. */
     default void turnedCostly() {}
 }

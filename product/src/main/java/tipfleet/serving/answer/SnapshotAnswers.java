@@ -36,7 +36,7 @@ final class SnapshotAnswers {
     private static final int SHORT_BODY_BYTES = 2 << 10;
 
     /** From a call's arrival, so that the poll, the owners and the workers share it, and a refusal is prompt (P3). */
-    private static final long CHEAP_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long CHEAP_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1250);
 
     private final SnapshotSource source;
     private final EventLoop loop;

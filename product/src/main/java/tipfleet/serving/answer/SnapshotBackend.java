@@ -2,8 +2,11 @@ package tipfleet.serving.answer;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.Refusals;
@@ -15,13 +18,28 @@ import tipfleet.serving.admission.TipGate.Refused;
 
 /** A replica's backend. It takes one event loop's calls through the gate, and then has them answered. */
 public final class SnapshotBackend implements Backend {
-    private record Waiting(Call call, Recipient recipient) {}
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int CALLS_PER_LOOK = 4;
+
+    /** While calls are queueing, one that has waited this long is refused, so that the queue ends well within P3's 2 s. */
+    private static final long LATEST_START_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Waiting(Call call, Recipient recipient, long sinceNanos) {
+        Waiting(Call call, Recipient recipient) {
+            this(call, recipient, recipient.waitingSinceNanos());
+        }
+    }
+
+    private record Batch(Admission admission, List<Waiting> calls) {}
 
     private final SnapshotSource source;
     private final TipGate gate;
     private final EventLoop loop;
     private final SnapshotAnswers answers;
     private final Rounds rounds;
+    private final Deque<Batch> decided = new ArrayDeque<>();
+    private int nextCall;
     private List<Waiting> unasked = new ArrayList<>();
 
     SnapshotBackend(SnapshotSource source, EventLoop loop, Duration queueDelay) {
@@ -72,6 +90,8 @@ public final class SnapshotBackend implements Backend {
 
     @Override
     public void release() {
+        decided.forEach(batch -> unpin(batch.admission()));
+        decided.clear();
         answers.release();
     }
 
@@ -85,30 +105,55 @@ public final class SnapshotBackend implements Backend {
     private Consumer<Admission> decisionFor(List<Waiting> batch) {
         long askedNanos = System.nanoTime();
         return admission -> {
-            if (!Loops.offer(loop, () -> apply(admission, batch, askedNanos))) {
+            if (!Loops.offer(loop, () -> decided(admission, batch, askedNanos))) {
                 unpin(admission);
             }
         };
     }
 
-    private void apply(Admission admission, List<Waiting> batch, long askedNanos) {
-        try {
-            source.metrics.waitedForGate(batch.size(), System.nanoTime() - askedNanos);
-            for (int i = 0; i < batch.size(); i++) {
-                if (i % PREFETCHED_CALLS == 0 && admission instanceof Admitted admitted) {
-                    answers.prefetch(callsFrom(batch, i), admitted);
-                }
-                Waiting waiting = batch.get(i);
-                Admission decision = rounds.refusesNext() ? Refusals.OVERLOADED : admission;
-                if (decision instanceof Refused refused) {
-                    waiting.recipient().refused(refused);
-                } else if (waiting.recipient().isWaiting()) {
-                    answers.answer(waiting.call(), (Admitted) decision, waiting.recipient(), askedNanos);
-                }
+    private void decided(Admission admission, List<Waiting> calls, long askedNanos) {
+        source.metrics.waitedForGate(calls.size(), System.nanoTime() - askedNanos);
+        decided.add(new Batch(admission, calls));
+        if (decided.size() == 1) {
+            answerForASlice(false);
+        }
+    }
+
+    /** Cold code on a starved core can take seconds for a batch. Meanwhile the loop must read sockets and keep deadlines. */
+    private void answerForASlice(boolean behind) {
+        long endNanos = System.nanoTime() + SLICE_NANOS;
+        while (!decided.isEmpty()) {
+            if (nextCall % CALLS_PER_LOOK == 0 && System.nanoTime() - endNanos > 0) {
+                Loops.afterNextPoll(loop, () -> answerForASlice(true));
+                return;
             }
-            rounds.end();
-        } finally {
-            unpin(admission);
+            Batch batch = decided.element();
+            try {
+                answer(batch, nextCall, behind);
+            } catch (RuntimeException | OutOfMemoryError e) {
+                // The calls behind it must still have their turns.
+                batch.calls().get(nextCall).recipient().refused(source.metrics.failed(e));
+            }
+            if (++nextCall == batch.calls().size()) {
+                nextCall = 0;
+                rounds.end();
+                unpin(decided.remove().admission());
+            }
+        }
+    }
+
+    private void answer(Batch batch, int index, boolean behind) {
+        if (index % PREFETCHED_CALLS == 0 && batch.admission() instanceof Admitted admitted) {
+            answers.prefetch(callsFrom(batch.calls(), index), admitted);
+        }
+        Waiting waiting = batch.calls().get(index);
+        boolean late =
+                rounds.refusesNext() || (behind && System.nanoTime() - waiting.sinceNanos() > LATEST_START_NANOS);
+        Admission decision = late ? Refusals.OVERLOADED : batch.admission();
+        if (decision instanceof Refused refused) {
+            waiting.recipient().refused(refused);
+        } else if (waiting.recipient().isWaiting()) {
+            answers.answer(waiting.call(), (Admitted) decision, waiting.recipient(), waiting.sinceNanos());
         }
     }
 

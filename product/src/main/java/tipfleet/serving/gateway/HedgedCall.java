@@ -40,8 +40,8 @@ final class HedgedCall implements ProofQueue.Waiter {
     /** How long a call waits for a replica that is worth asking. viem gives up at 1.1 s. */
     static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A refusal is prompt (P3), even after an attempt that began late. */
-    static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1800);
+    /** A refusal is prompt (P3), even after an attempt that began late, and with a loop that is 0.4 s behind. */
+    static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1600);
 
     /** A replica refuses a costly call by itself within 12 s, and a large answer then has to travel. */
     private static final long COSTLY_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -59,7 +59,7 @@ final class HedgedCall implements ProofQueue.Waiter {
     private final Call call;
     private final Recipient recipient;
     private final Forwarder forwarder;
-    private final long arrivedNanos = System.nanoTime();
+    private final long arrivedNanos;
 
     /** Those that name the present {@link #tip}, oldest first. */
     private final List<Attempt> attempts = new ArrayList<>(2);
@@ -74,13 +74,14 @@ final class HedgedCall implements ProofQueue.Waiter {
     HedgedCall(Call call, Recipient recipient, Forwarder forwarder) {
         this.call = call;
         this.recipient = recipient;
+        arrivedNanos = recipient.waitingSinceNanos();
         this.forwarder = forwarder;
     }
 
     /** With no likely tip, nothing is asked until the poll has found one. */
     void begin(@Nullable TipId likelyTip) {
         tip = likelyTip;
-        advance(arrivedNanos, false);
+        advance(System.nanoTime(), false);
     }
 
     boolean hasEnded() {

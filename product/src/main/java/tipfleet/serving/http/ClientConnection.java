@@ -66,7 +66,8 @@ final class ClientConnection {
 
     void received(ParsedRequest request) {
         if (!requests.isEnding()) {
-            PendingRequest pending = new PendingRequest(this, request, System.nanoTime());
+            PendingRequest pending = new PendingRequest(this, request, dispatcher.arrivalNanos(channel));
+            pending.first = isIdle();
             pending.last |= surplus && !(request.route() instanceof Route.Continue);
             requests.add(pending);
         }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.Crowd;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.Rounds;
@@ -27,6 +28,12 @@ import tipfleet.serving.api.Route;
 final class Dispatcher {
     /** How often streams are confirmed and clients' timeouts checked, unless a timeout is shorter still. */
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A loop that has read its sockets this lately has left no request unread for long. */
+    private static final long LATELY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** So that what has piled up during a pause of the whole process still has time to be answered. */
+    private static final long LONGEST_COUNTED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final PortState port;
     final Responses responses;
@@ -42,6 +49,8 @@ final class Dispatcher {
     private final Runnable endRound = this::endRound;
     private final Runnable attend = this::attend;
     private boolean attendScheduled;
+    private long roundBeganNanos = System.nanoTime();
+    private long lastRoundBeganNanos = roundBeganNanos;
     private long heldBytes;
     private boolean stopping;
 
@@ -151,6 +160,7 @@ final class Dispatcher {
      */
     void giveTurn(ClientConnection connection) {
         if (!rounds.isRunning()) {
+            roundBeganNanos = System.nanoTime();
             loop.execute(endRound);
         }
         if (rounds.refusesNext()) {
@@ -163,7 +173,19 @@ final class Dispatcher {
         connection.serve();
     }
 
+    /** When the request that has just been read reached this machine. Only a loop that is idle or behind asks the kernel. */
+    long arrivalNanos(Channel channel) {
+        long nowNanos = System.nanoTime();
+        return nowNanos - lastRoundBeganNanos < LATELY_NANOS
+                ? nowNanos
+                : nowNanos
+                        - Math.min(
+                                LONGEST_COUNTED_NANOS,
+                                Transport.sinceLastBytes(channel).toNanos());
+    }
+
     private void endRound() {
+        lastRoundBeganNanos = roundBeganNanos;
         rounds.end();
         crowd.endRound();
         scheduleAttending();

@@ -15,6 +15,9 @@ final class PendingRequest implements Recipient {
     /** Whether the connection ends after the response. */
     boolean last;
 
+    /** Whether nothing of the same client's was ahead of it, so that any wait since it arrived is the server's doing. */
+    boolean first;
+
     /** Writes the response, once there is one. */
     @Nullable
     Consumer<ResponseWriter> response;
@@ -35,6 +38,11 @@ final class PendingRequest implements Recipient {
     @Override
     public boolean isWaiting() {
         return waiting;
+    }
+
+    @Override
+    public long waitingSinceNanos() {
+        return first ? arrivedNanos : System.nanoTime();
     }
 
     @Override

@@ -62,6 +62,37 @@ class OffloadTest {
         assertThat(caller.read().headers()).containsEntry("Ledger-Block", "9:" + A9.hash());
     }
 
+    /** As on a cold and starved core. The calls lie unread for 0.9 s, so there is time for a few of 40 ms, and not for 25. */
+    @Test
+    void theTimeThatACallLayUnreadCountsTowardsItsRefusal() throws IOException {
+        List<Wire> crowd = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            crowd.add(replica.connect());
+            assertThat(crowd.getLast().get("/v1/tip").status()).isEqualTo(200);
+        }
+        AtomicInteger reads = new AtomicInteger();
+        replica.snapshot.duringRead = () -> {
+            if (reads.incrementAndGet() == 1) {
+                disk.acquireUninterruptibly();
+            }
+            LockSupport.parkNanos(40_000_000);
+        };
+        Wire blocker = replica.connect().send(BLOCK);
+        eventually().until(disk::hasQueuedThreads);
+        for (Wire wire : crowd) {
+            wire.send(BLOCK);
+        }
+        LockSupport.parkNanos(900_000_000);
+        freeReads();
+
+        assertThat(blocker.read().status()).isEqualTo(200);
+        int answered = 0;
+        for (Wire wire : crowd) {
+            answered += wire.read().status() == 200 ? 1 : 0;
+        }
+        assertThat(answered).isBetween(1, 12);
+    }
+
     @Test
     void historyThatCannotBeHadIsRefusedAndNeverAbsent() throws IOException {
         replica.snapshot.duringRead = () -> {
