@@ -73,6 +73,9 @@ public record ImportPlan(
         // Applying needs nothing from the ledger, so waiting for a backlog cannot deadlock.
         boolean backlogged = wanted.bytes > limits.retainedBytes() / 2 && unapplied.size() > limits.blocksAhead();
         selectTree(chain, wanted, limits, caughtUp && !backlogged && unapplied.size() < MAX_BACKLOG);
+        if (!caughtUp && !logGap && unapplied.size() < MAX_BACKLOG) {
+            selectPushed(chain, wanted, limits);
+        }
 
         List<BlockInfo> fetch = new ArrayList<>(wanted.blocks);
         fetch.removeAll(stock.files());
@@ -159,6 +162,16 @@ public record ImportPlan(
                 wanted.keepIfStored(entry.block());
             }
         }
+    }
+
+    /** New blocks are pushed to a replica that is behind too. If it dropped them, it would have to outrun the ledger. */
+    private static void selectPushed(Chain chain, Selection wanted, Limits limits) {
+        chain.headBranch().stream()
+                .filter(entry -> entry.order() >= chain.tipOrder())
+                .limit(limits.blocksAhead())
+                .map(Registered::block)
+                .takeWhile(wanted::fits)
+                .forEach(wanted::add);
     }
 
     private static Holdings holdings(Chain chain, Stock stock, Set<BlockInfo> files, boolean complete) {

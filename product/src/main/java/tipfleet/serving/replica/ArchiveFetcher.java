@@ -27,6 +27,8 @@ final class ArchiveFetcher implements AutoCloseable {
     private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
 
     private static final int AT_ONCE = 4;
+    /** That a new block has been pushed says nothing of whether peers have one that is further below it than this. */
+    private static final int NEAR_HEIGHTS = 16;
 
     private final BlockStore store;
     private final Stalls stalls;
@@ -49,8 +51,13 @@ final class ArchiveFetcher implements AutoCloseable {
     void want(List<BlockInfo> wanted) {
         long now = System.nanoTime();
         Set<BlockInfo> missing = new HashSet<>(wanted);
-        if (waitingSinceNanos.keySet().removeIf(block -> !missing.contains(block) && !running.contains(block))
-                || wanted.isEmpty()) {
+        List<BlockInfo> supplied = waitingSinceNanos.keySet().stream()
+                .filter(block -> !missing.contains(block) && !running.contains(block))
+                .toList();
+        supplied.forEach(waitingSinceNanos::remove);
+        if (wanted.isEmpty()
+                || supplied.stream()
+                        .anyMatch(block -> block.height() < wanted.getFirst().height() + NEAR_HEIGHTS)) {
             suppliedNanos = now;
         }
         boolean peersAreSilent = now - suppliedNanos >= PATIENCE.toNanos();

@@ -144,6 +144,9 @@ public final class Replica implements AutoCloseable {
     }
 
     private void progressed(Importer.Progress progress) {
+        if (session.gate().ready()) {
+            relay.yieldToQueries();
+        }
         source.importsFirst.setLacking(progress.lacksHead());
         String status = report.update(progress);
         if (!reportIfHung()) {

@@ -108,6 +108,11 @@ public final class Relay implements AutoCloseable {
         loop.execute(() -> offer(share));
     }
 
+    /** From now on, old blocks get only this machine's spare time. Until then, replicas that start together feed each other. */
+    public void yieldToQueries() {
+        uploads.yieldToQueries();
+    }
+
     /** Sets the pace of pushes. At 0, which is the default, it follows the replicas' reports of stalls. */
     public void pushAt(long bytesPerSecond) {
         loop.execute(() -> pusher.fixRate(bytesPerSecond));

@@ -45,6 +45,7 @@ final class Uploads implements Connection.Handler {
     private final Runnable announceSoon;
     private boolean throttleTimerSet;
     private boolean closed;
+    private volatile boolean answersQueries;
 
     Uploads(Loop loop, ShareOpener opener, Children children, RelayMetrics metrics) {
         this.children = children;
@@ -52,6 +53,11 @@ final class Uploads implements Connection.Handler {
         this.opener = opener;
         this.metrics = metrics;
         announceSoon = loop.coalesced(ANNOUNCE_GAP, this::announce);
+    }
+
+    /** Any thread may call it. */
+    void yieldToQueries() {
+        answersQueries = true;
     }
 
     void accepted(Channel channel) {
@@ -211,7 +217,7 @@ final class Uploads implements Connection.Handler {
             return;
         }
         int bytes = share.file.length(request.chunk());
-        throttle.charge(bytes, Headroom.spareBytesPerSecond(), System.nanoTime());
+        throttle.charge(bytes, answersQueries ? Headroom.spareBytesPerSecond() : Long.MAX_VALUE, System.nanoTime());
         metrics.sentBytes.inc(bytes);
         sink.send(new Message.ChunkOut(share.digest, request.chunk(), share.file.region(request.chunk())));
         share.offers.requested(sink);

@@ -110,8 +110,19 @@ class ImportPlanTest {
         assertThat(informed.logGap()).isFalse();
         assertThat(informed.unapplied()).isEqualTo(log.subList(0, 98));
         assertThat(informed.fetch())
-                .containsExactly(log.get(1).block(), log.get(2).block());
+                .containsExactly(log.get(1).block(), log.get(2).block(), block);
         assertThat(informed.holdings()).isNull();
+    }
+
+    @Test
+    void replicaThatIsBehindKeepsTheBlocksThatArePushedMeanwhile() {
+        BlockInfo missed = chain.serve(chain.add(null));
+        BlockInfo tip = chain.serve(chain.add(chain.serve(chain.add(missed))));
+        BlockInfo pushed = chain.add(tip);
+
+        assertThat(plan().holdings()).isNull();
+        assertThat(plan().fetch()).containsExactly(missed, tip, pushed);
+        assertThat(plan(tip, pushed).discard()).isEmpty();
     }
 
     @Test
