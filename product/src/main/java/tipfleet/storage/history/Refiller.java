@@ -45,6 +45,7 @@ final class Refiller {
     private @Nullable Basis basis;
     private Duties plannedFor = Duties.UNKNOWN;
     private volatile long missingBytes;
+    private volatile boolean urgent;
 
     Refiller(SealingJob.Tools tools, RunMerger merger, RefillPace pace) {
         this.pace = pace;
@@ -66,6 +67,11 @@ final class Refiller {
     /** About how much of its share, as far as it fits, this replica has yet to fetch. */
     long missingBytes() {
         return missingBytes;
+    }
+
+    /** Whether queries are reading the archive for want of the parts that are next. Any thread may ask. */
+    boolean isUrgent() {
+        return urgent;
     }
 
     /** Whether parts that every replica keeps are next, or have not been planned for yet. */
@@ -91,10 +97,8 @@ final class Refiller {
             plannedFor = duties;
             plan(catalog);
         }
-        pace.update(
-                toDownload.stream().mapToLong(Wanted::bytes).sum(),
-                Headroom.spareBytesPerSecond(),
-                searched && !toDownload.isEmpty() && toDownload.getFirst().tier() == Retention.FIRST_OWNER);
+        urgent = searched && !toDownload.isEmpty() && toDownload.getFirst().tier() <= Retention.FIRST_OWNER;
+        pace.update(toDownload.stream().mapToLong(Wanted::bytes).sum(), Headroom.spareBytesPerSecond(), urgent);
         List<Part> batch = nextBatch(duties);
         missingBytes = toDownload.stream().mapToLong(Wanted::bytes).sum();
         fetched.addAll(
@@ -107,8 +111,9 @@ final class Refiller {
         List<Part> batch = new ArrayList<>();
         long bytes = 0;
         while (batch.size() < 4 * DOWNLOADS_AT_ONCE && !toDownload.isEmpty()) {
-            if (toDownload.getFirst().tier() != Retention.EVERYONE
-                    && (!duties.isActive() || bytes > pace.batchBytes())) {
+            if (duties.isActive()
+                    ? bytes > pace.batchBytes()
+                    : toDownload.getFirst().tier() != Retention.EVERYONE) {
                 break;
             }
             Wanted next = toDownload.removeFirst();

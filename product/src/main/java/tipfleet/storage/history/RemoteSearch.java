@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.run.Catalog;
@@ -28,6 +29,12 @@ final class RemoteSearch {
     /** A read of the archive takes a millisecond of a small core, so searches beyond these wait a little, and are refused. */
     private static final int ARCHIVE_SEARCHES_AT_ONCE = 32;
 
+    /**
+     * While the parts that they read are being downloaded. If a whole fleet filled the archive's queues with searches, its
+     * downloads would wait there too, and the searches would never end.
+     */
+    private static final int ARCHIVE_SEARCHES_BESIDE_REPAIR = 4;
+
     private static final long LONGEST_QUEUED_NANOS = 500_000_000;
 
     /** Few enough that a result which nobody asks for again dies before a collection promotes it. A power of two. */
@@ -45,6 +52,7 @@ final class RemoteSearch {
     private final LocalRuns local;
     private final ArchivedRuns archived;
     private final PeerSearch peers;
+    private final BooleanSupplier repairing;
     private final Semaphore archiveTurns = new Semaphore(ARCHIVE_SEARCHES_AT_ONCE, true);
 
     /** Answers never change. This brings one to the query that is tried again, and spares a hot key's owner. */
@@ -52,7 +60,8 @@ final class RemoteSearch {
 
     private volatile long archiveReadNanos = System.nanoTime() - LATELY_NANOS;
 
-    RemoteSearch(LocalRuns local, ArchivedRuns archived, PeerSearch peers) {
+    RemoteSearch(LocalRuns local, ArchivedRuns archived, PeerSearch peers, BooleanSupplier repairing) {
+        this.repairing = repairing;
         this.local = local;
         this.archived = archived;
         this.peers = peers;
@@ -93,9 +102,11 @@ final class RemoteSearch {
     }
 
     private Findings askArchive(Search search, Catalog catalog) throws IOException {
+        int turns = repairing.getAsBoolean() ? ARCHIVE_SEARCHES_AT_ONCE / ARCHIVE_SEARCHES_BESIDE_REPAIR : 1;
+        archiveReadNanos = System.nanoTime();
         try {
             if (!archiveTurns.tryAcquire(
-                    Math.min(SlowReads.timeLeft().toNanos(), LONGEST_QUEUED_NANOS), TimeUnit.NANOSECONDS)) {
+                    turns, Math.min(SlowReads.timeLeft().toNanos(), LONGEST_QUEUED_NANOS), TimeUnit.NANOSECONDS)) {
                 throw new IOException("too many searches are waiting for the archive");
             }
         } catch (InterruptedException e) {
@@ -103,10 +114,9 @@ final class RemoteSearch {
             throw new InterruptedIOException("the replica is stopping");
         }
         try {
-            archiveReadNanos = System.nanoTime();
             return searchArchive(search, catalog, SlowReads.deadlineNanos());
         } finally {
-            archiveTurns.release();
+            archiveTurns.release(turns);
         }
     }
 

@@ -71,10 +71,10 @@ public final class SharedHistory implements AutoCloseable {
         retention = new Retention(local, host.budget(), host.sealed(), catalog, this::duties, timing);
         PartFiles files = new PartFiles(host.staging(), host.budget(), local, archived, retention, counters);
         SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, timing);
-        remote = new RemoteSearch(local, archived, peers);
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog, host.budget());
         refiller = new Refiller(tools, merger, refillPace);
+        remote = new RemoteSearch(local, archived, peers, refiller::isUrgent);
         scrubber = new ArchiveScrubber(
                 tools,
                 host.sealed(),
@@ -153,7 +153,7 @@ public final class SharedHistory implements AutoCloseable {
 
     /** How long {@link #refill}'s thread should rest after downloading so much. Only that thread may ask. */
     public Duration restAfter(long downloadedBytes, Duration took) {
-        return !timing.paced() || lacksEssentials() ? Duration.ZERO : refillPace.restAfter(downloadedBytes, took);
+        return !timing.paced() || !duties.isActive() ? Duration.ZERO : refillPace.restAfter(downloadedBytes, took);
     }
 
     /** The room that sealed blocks may be downloaded into. */

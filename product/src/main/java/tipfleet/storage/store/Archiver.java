@@ -6,6 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.storage.history.DiskBudget;
+import tipfleet.storage.history.HistoryTiming;
 import tipfleet.storage.history.SharedHistory;
 import tipfleet.storage.history.TaskStep;
 import tipfleet.storage.run.Catalog;
@@ -19,6 +20,10 @@ final class Archiver {
     /** A replica that has more sealed segments than this still to cut downloads its parts instead. */
     private static final int MOST_SEGMENTS_BEHIND = 2;
 
+    /** Balances grow to 3 GB. After this long a new replica serves without them, and asks its peers until it has them. */
+    private static final int PATIENCES_FOR_BALANCES = 4;
+
+    private final HistoryTiming timing;
     private final SharedHistory history;
     private final Settler settler;
     private final RunPolicy policy;
@@ -30,10 +35,18 @@ final class Archiver {
 
     private volatile long skipLimit;
     private volatile long skippedCount;
+    private volatile long skippedNanos;
     private volatile long warmedCount;
 
-    Archiver(SharedHistory history, Settler settler, RunPolicy policy, DiskBudget budget, SealedPages pages) {
+    Archiver(
+            SharedHistory history,
+            Settler settler,
+            RunPolicy policy,
+            DiskBudget budget,
+            SealedPages pages,
+            HistoryTiming timing) {
         this.pages = pages;
+        this.timing = timing;
         this.budget = budget;
         this.history = history;
         this.settler = settler;
@@ -46,7 +59,9 @@ final class Archiver {
     }
 
     boolean isWarming() {
-        return warmedCount < skippedCount;
+        return warmedCount < skippedCount
+                && timing.clock().getAsLong() - skippedNanos
+                        < PATIENCES_FOR_BALANCES * timing.patience().toNanos();
     }
 
     /** Says that the balances of a catalog with so many entries are here, or cannot be had. */
@@ -108,6 +123,7 @@ final class Archiver {
     private void skipTo(Catalog catalog, Window window) throws IOException {
         LOG.info("starting from the archive at height {}", catalog.topHeight());
         history.dropAbove(window.catalog().topHeight());
+        skippedNanos = timing.clock().getAsLong();
         skippedCount = catalog.settledCount();
         settler.adopt(catalog);
         history.dropReplaced();

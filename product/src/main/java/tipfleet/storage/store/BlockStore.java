@@ -87,7 +87,7 @@ public final class BlockStore implements AutoCloseable {
         sealed = new SealedHistory(
                 history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
         SealedPages pages = new SealedPages(history, sealedFile, files);
-        archiver = new Archiver(history, settler, settings.policy(), budget, pages);
+        archiver = new Archiver(history, settler, settings.policy(), budget, pages, settings.timing());
         upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files, counters);
         scrubber = new Scrubber(keeper, cache, files, pages);
         budget.count(
