@@ -21,8 +21,9 @@
     <!-- Tests tagged "tools" need programs other than the JDK, and "long" ones are long fault runs. -Ptools adds both. -->
     <excludedGroups>tools,long</excludedGroups>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
-    <!-- How many test classes run at once: one for every two cores. -->
-    <test.forks>0.5C</test.forks>
+    <!-- How many test classes run at once, for each core. An *IT class runs a fleet of about eight processes. -->
+    <test.forks>0.75C</test.forks>
+    <it.forks>0.5C</it.forks>
   </properties>
 
   <dependencyManagement>
@@ -128,7 +129,7 @@
             <id>side-by-side</id>
             <goals><goal>integration-test</goal></goals>
             <configuration>
-              <forkCount>${test.forks}</forkCount>
+              <forkCount>${it.forks}</forkCount>
               <excludedGroups>${excludedGroups},alone</excludedGroups>
             </configuration>
           </execution>

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -78,6 +79,7 @@ class UpgradeIT {
     }
 
     @Test
+    @Tag("long")
     void theFirstStartWaitsForEveryCoordinatorNodeAndALaterBackupOf040IsJustAnOldDisk() throws Exception {
         UpFleet fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 2, "--ledger", "none");
         try (fleet) {

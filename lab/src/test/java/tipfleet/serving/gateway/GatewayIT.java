@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.fleet.Child;
@@ -64,6 +65,7 @@ class GatewayIT {
     }
 
     @Test
+    @Tag("long")
     void passesOnNothingFromStraysInItsListAndNamesThem() throws Exception {
         try (LocalFleet ours = start("ours", 1, settings -> settings);
                 LocalFleet theirs = start("theirs", 2, settings -> settings)) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tipfleet.testing.Mutant;
 
@@ -15,6 +16,7 @@ import tipfleet.testing.Mutant;
  * Two processes with one name, under random cuts and pauses. Both get whatever is sent to the name. Claims are dropped,
  * since a founding by the new process while the old one is cut off is outside the promises.
  */
+@Tag("long")
 class TwinsTest {
     @Test
     void noCommitIsReplacedAndTheOlderProcessStops() {

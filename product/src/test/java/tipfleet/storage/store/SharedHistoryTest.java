@@ -61,6 +61,7 @@ class SharedHistoryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 9})
+    @Tag("long")
     void historyOutgrowsTheDisksAndEveryAnswerStaysRight(int size) throws IOException {
         try (StoreFleet fleet = new StoreFleet(folder, size, size, TIGHT)) {
             for (int stretch = 0; stretch < 4; stretch++) {
