@@ -84,7 +84,7 @@ public final class Duties {
         return isShared() == other.isShared() && Arrays.equals(ranks, other.ranks);
     }
 
-    public boolean isShared() {
+    boolean isShared() {
         return owners.isShared();
     }
 

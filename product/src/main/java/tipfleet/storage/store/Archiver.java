@@ -28,7 +28,6 @@ final class Archiver {
     private final Settler settler;
     private final RunPolicy policy;
     private final DiskBudget budget;
-    private final SealedPages pages;
 
     /** The entries below this have been cut here, and are sealed. */
     private long cutCount;
@@ -38,14 +37,7 @@ final class Archiver {
     private volatile long skippedNanos;
     private volatile long warmedCount;
 
-    Archiver(
-            SharedHistory history,
-            Settler settler,
-            RunPolicy policy,
-            DiskBudget budget,
-            SealedPages pages,
-            HistoryTiming timing) {
-        this.pages = pages;
+    Archiver(SharedHistory history, Settler settler, RunPolicy policy, DiskBudget budget, HistoryTiming timing) {
         this.timing = timing;
         this.budget = budget;
         this.history = history;
@@ -87,9 +79,6 @@ final class Archiver {
                 && newest.settledCount() <= window.settledCount()
                 && (full || isCut(newest, window))) {
             settler.adopt(newest);
-            for (Settled entry : window.settled()) {
-                pages.release(entry.block());
-            }
             history.dropReplaced();
             history.trim();
             return TaskStep.WORKED;

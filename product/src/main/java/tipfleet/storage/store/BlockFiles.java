@@ -111,13 +111,7 @@ final class BlockFiles implements AutoCloseable {
     }
 
     void readAhead(BlockInfo block, long position, long length) {
-        PageCache.fetch(folder.block(block.hash()), position, length);
-    }
-
-    /** Frees the memory that a file takes. It can still be read. */
-    void dropFromMemory(BlockInfo block) throws IOException {
-        open.forget(block.hash());
-        PageCache.drop(folder.block(block.hash()));
+        ReadAhead.start(folder.block(block.hash()), position, length);
     }
 
     /** The caller has its one reference. */

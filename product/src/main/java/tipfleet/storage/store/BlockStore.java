@@ -86,10 +86,9 @@ public final class BlockStore implements AutoCloseable {
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
         sealed = new SealedHistory(
                 history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
-        SealedPages pages = new SealedPages(history, sealedFile, files);
-        archiver = new Archiver(history, settler, settings.policy(), budget, pages, settings.timing());
+        archiver = new Archiver(history, settler, settings.policy(), budget, settings.timing());
         upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files, counters);
-        scrubber = new Scrubber(keeper, cache, files, pages);
+        scrubber = new Scrubber(keeper, cache, files);
         budget.count(
                 this::unsealedBytes,
                 () -> history.cachedBytes() + sealedFile.get().cachedBytes());

@@ -19,7 +19,6 @@ final class Scrubber {
     private final WindowKeeper keeper;
     private final BlockCache cache;
     private final BlockFiles files;
-    private final SealedPages pages;
     private final Pass sizes = new Pass();
     private final Pass contents = new Pass();
     private boolean started;
@@ -46,8 +45,7 @@ final class Scrubber {
         }
     }
 
-    Scrubber(WindowKeeper keeper, BlockCache cache, BlockFiles files, SealedPages pages) {
-        this.pages = pages;
+    Scrubber(WindowKeeper keeper, BlockCache cache, BlockFiles files) {
         this.keeper = keeper;
         this.cache = cache;
         this.files = files;
@@ -75,7 +73,6 @@ final class Scrubber {
             return 0;
         }
         files.verify(block);
-        pages.release(block);
         return block.sizeBytes();
     }
 
