@@ -94,14 +94,8 @@ final class GatewayCommand implements Callable<Integer> {
                     "An Ethereum node for the JSON-RPC calls that replicas cannot answer, such as eth_call and sending.")
     private @Nullable URI upstream;
 
-    // Polls stay right when several machines' clocks are wrong at once. They are off because they add the coordinator's
-    // round trip and its stalls to every read. See journal/leases.md.
-    @Option(
-            names = "--polls-only",
-            description =
-                    "Take no lease, and poll the coordinator for every read. Slower, but it trusts no clock at all:"
-                            + " use it if this gateway and a replica may be virtual machines that are frozen together.")
-    private boolean pollsOnly;
+    @Mixin
+    private PollsOnlyOption pollsOnly;
 
     @Override
     public Integer call() throws Exception {
@@ -124,7 +118,7 @@ final class GatewayCommand implements Callable<Integer> {
                     (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),
                     List.of(new WebSocketUpgrade()));
             Gateway gateway =
-                    open.add(new Gateway(settings, network, TipProofs.of(polls, !pollsOnly), extensions, group));
+                    open.add(new Gateway(settings, network, TipProofs.of(polls, !pollsOnly.isChosen()), extensions, group));
             open.add(
                     list != null
                             ? follow(list, gateway)

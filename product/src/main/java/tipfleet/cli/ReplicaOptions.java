@@ -22,6 +22,9 @@ public final class ReplicaOptions {
     private IdleTimeoutOption idle;
 
     @Mixin
+    private PollsOnlyOption pollsOnly;
+
+    @Mixin
     private CoordinatorsOption coordinators;
 
     @Option(
@@ -81,6 +84,7 @@ public final class ReplicaOptions {
                         diskBudget == null ? StoreSettings.MOST_OF_THE_VOLUME : checkedBudget(diskBudget), minFreeDisk),
                 idle.timeout(),
                 drainTime,
+                pollsOnly.isChosen(),
                 drills || stallOneIn > 0 ? new ReplicaSettings.Drills(stallOneIn, stall) : null);
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The worst moments for a lease, which random faults seldom find. A busy gateway has its lease from a bare majority, and may
+ * The worst moments for a lease, which random faults seldom find. A busy front has its lease from a bare majority, and may
  * never hear the recall. Just then the tip moves, and one clock is wrong, or a node restarts and forgets what it granted.
  */
 final class LeaseTrial implements Trial {
@@ -37,10 +37,10 @@ final class LeaseTrial implements Trial {
 
     private static List<Runnable> moveTipUnder(World world, Faults faults) {
         Scheduler scheduler = world.scheduler;
-        GatewayHost gateway = scheduler.pick(world.gateways);
+        Host front = scheduler.pick(List.of(world.gateways.getFirst(), world.replicas.getFirst()));
         String unreached = scheduler.pick(world.raft.nodes).name;
         List<Runnable> cures = new ArrayList<>();
-        cures.add(world.network.cut((from, to) -> from.equals(gateway.name) && to.equals(unreached)));
+        cures.add(world.network.cut((from, to) -> from.equals(front.name) && to.equals(unreached)));
         scheduler.runFor(scheduler.millis(400, 450));
 
         if (scheduler.chance(0.3)) {
@@ -48,13 +48,13 @@ final class LeaseTrial implements Trial {
             scheduler.runFor(scheduler.millis(0, 300));
         }
         if (scheduler.chance(0.7)) {
-            cures.add(world.network.cut((from, to) -> from.startsWith("coordinator") && to.equals(gateway.name)));
-            cures.add(world.network.cut((from, to) -> from.equals(gateway.name) && to.startsWith("coordinator")));
+            cures.add(world.network.cut((from, to) -> from.startsWith("coordinator") && to.equals(front.name)));
+            cures.add(world.network.cut((from, to) -> from.equals(front.name) && to.startsWith("coordinator")));
         }
         SimulatedCoordinator node = scheduler.pick(world.raft.nodes);
         switch (scheduler.random.nextInt(6)) {
-            case 0 -> cures.add(faults.skewClock(gateway, scheduler.pick(List.of(0.0, 0.2))));
-            case 1 -> scheduler.after(scheduler.millis(100, 500), faults.pause(gateway));
+            case 0 -> cures.add(faults.skewClock(front, scheduler.pick(List.of(0.0, 0.2))));
+            case 1 -> scheduler.after(scheduler.millis(100, 500), faults.pause(front));
             case 2 -> cures.add(faults.skewClock(scheduler.pick(world.replicas), 0));
             case 3 -> cures.add(faults.skewClock(node, scheduler.pick(List.of(0.0, 5.0, 100.0))));
             case 4 -> faults.kill(node).run();

@@ -19,6 +19,9 @@ import tipfleet.protocol.roster.Roster;
 
 /** One incarnation of a replica, with the clients that query it directly. */
 final class ReplicaHost extends Host implements SessionEffects {
+    /** For how long a tip lease may outlast a cut. */
+    private static final long LEASED_NANOS = 150 * Timing.MILLISECOND;
+
     final int index;
     final Disk disk;
     final ReplicaSession session;
@@ -26,6 +29,7 @@ final class ReplicaHost extends Host implements SessionEffects {
     final SimulatedImporter importer;
 
     private final World world;
+    private final WitnessLinks neighbours;
     private final List<Runnable> deathWatchers = new ArrayList<>();
     private Standing standing = Standing.AT_START;
     private Roster roster = Roster.EMPTY;
@@ -41,6 +45,7 @@ final class ReplicaHost extends Host implements SessionEffects {
         ReplicaAddresses addresses = new ReplicaAddresses(endpoint, endpoint, endpoint);
         session = new ReplicaSession(name, addresses, scheduler.random.nextLong(), disk.newestHeard, this);
         front = new Front(this, world);
+        neighbours = new WitnessLinks(front, world);
         importer = new SimulatedImporter(world, this, disk);
         run(importer::plan);
         // Every third is asked only through gateways, so no poll of its own tells it that it is cut off.
@@ -95,6 +100,9 @@ final class ReplicaHost extends Host implements SessionEffects {
         if (standing.refusalAt(clock()) != null) {
             world.clients.refused(this);
             return;
+        }
+        if (takesLeases()) {
+            neighbours.link(world.replicas.get((index + 1) % world.replicas.size()));
         }
         long lostBefore = lostNanos();
         boolean[] decided = {false};
@@ -176,6 +184,11 @@ final class ReplicaHost extends Host implements SessionEffects {
         });
     }
 
+    /** The others stand for replicas with too few direct reads for a lease. */
+    private boolean takesLeases() {
+        return world.setup.leases() && world.replicas.size() > 1 && index % 3 == 0 && index < 6;
+    }
+
     private void awaitQuery() {
         after(scheduler.exponential(world.setup.queryGapNanos()), () -> {
             query();
@@ -186,7 +199,7 @@ final class ReplicaHost extends Host implements SessionEffects {
     private void answer(Confirmation decision, long arrivedAt) {
         if (decision instanceof Confirmation.Confirmed(Tip tip)) {
             world.promises.answered(name, tip, arrivedAt, scheduler.now());
-            world.promises.answeredWhileReachable(name, arrivedAt, 0);
+            world.promises.answeredWhileReachable(name, arrivedAt, takesLeases() ? LEASED_NANOS + lostNanos() : 0);
             world.clients.answered(this, scheduler.now() - arrivedAt);
         } else {
             world.clients.refused(this);

@@ -17,7 +17,11 @@ final class WitnessLinks {
         this.world = world;
     }
 
-    void ping(ReplicaHost replica) {
+    ClockWitness link(ReplicaHost replica) {
+        return witnesses.computeIfAbsent(replica, this::open);
+    }
+
+    private void ping(ReplicaHost replica) {
         this.<String, String>call(replica, "ping", (_, back) -> back.accept("pong"), _ -> {});
     }
 
@@ -25,7 +29,7 @@ final class WitnessLinks {
     <Q, A> void call(ReplicaHost replica, Q query, BiConsumer<Q, Consumer<A>> handler, Consumer<A> onReply) {
         record Reply<R>(R answer, long reading) {}
         Host host = front.host;
-        ClockWitness witness = witnesses.computeIfAbsent(replica, this::open);
+        ClockWitness witness = link(replica);
         long question = front.poller.question(witness, host.clock());
         var back = world.network.<Reply<A>>link(replica, host, reply -> {
             onReply.accept(reply.answer());

@@ -1,5 +1,6 @@
 package tipfleet.serving.replica;
 
+import java.util.concurrent.atomic.LongAdder;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,8 +13,8 @@ import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.os.Lifecycle;
 
 /**
- * Holds each batch of requests that clients sent straight to this replica, until a poll covers it. Query threads add
- * batches without waking the control loop, which hands them on as each poll's result arrives.
+ * Holds each batch of requests that clients sent straight to this replica, until a proof covers it. Query threads add
+ * batches without waking the control loop, which hands them on as each result arrives.
  */
 final class DirectReads {
     private record Batch(long ticket, Consumer<Confirmation> callback) {}
@@ -22,8 +23,9 @@ final class DirectReads {
     private final Executor controlLoop;
     private final BiConsumer<PollResult, Consumer<Confirmation>> session;
     private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
+    private final LongAdder added = new LongAdder();
 
-    /** @param controlLoop the loop that the polls run on */
+    /** @param controlLoop the loop that the polls and the witnesses' links run on */
     DirectReads(TipPolls polls, Executor controlLoop, BiConsumer<PollResult, Consumer<Confirmation>> session) {
         this.polls = polls;
         this.controlLoop = controlLoop;
@@ -32,12 +34,18 @@ final class DirectReads {
     }
 
     void add(Consumer<Confirmation> callback) {
+        added.increment();
         long ticket = polls.ticket();
         batches.add(new Batch(ticket, callback));
         if (polls.latest().covers(ticket)) {
             // The result came before the batch was in the queue.
             controlLoop.execute(Lifecycle.orCrash(this::releaseCovered));
         }
+    }
+
+    /** How many batches there have been. */
+    long added() {
+        return added.sum();
     }
 
     /** Threads may add their tickets out of order, so all are looked at. */

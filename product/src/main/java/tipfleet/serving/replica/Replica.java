@@ -1,5 +1,6 @@
 package tipfleet.serving.replica;
 
+import java.util.function.LongSupplier;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class Replica implements AutoCloseable {
     private final ChainFile chainFile;
     private final Relay relay;
     private final Importer importer;
+    private final Neighbours neighbours;
     private final SessionHost session;
     private final SnapshotSource source;
     private final QueryServer queries;
@@ -97,6 +99,8 @@ public final class Replica implements AutoCloseable {
         TipPolls polls = parts.add(TipPolls.ofReplica(network, control, settings.coordinators()));
         session =
                 new SessionHost(settings.id(), addresses, chainFile.storedCopy(), control, polls, store, new Wiring());
+        LongSupplier leasedBatches = settings.pollsOnly() ? () -> 0 : session::directBatches;
+        neighbours = parts.add(new Neighbours(settings.id(), network, polls, leasedBatches, control));
         source = QueryPort.source(session.gate(), metrics, QueryLimits.DEFAULT);
         queries = QueryPort.start(
                 settings.id(),
@@ -197,6 +201,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public void rosterChanged(Roster roster) {
+            neighbours.rosterChanged(roster);
             if (membership.rosterChanged(roster)) {
                 wakeUpkeep();
             }

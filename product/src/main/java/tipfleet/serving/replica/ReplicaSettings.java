@@ -12,6 +12,7 @@ import tipfleet.storage.store.StoreSettings;
  *
  * @param idleTimeout when a client's idle connection is closed
  * @param drainTime how long to keep answering after turning unready, so that balancers can move away
+ * @param pollsOnly whether direct reads take no tip lease
  * @param drills null in production
  */
 public record ReplicaSettings(
@@ -25,6 +26,7 @@ public record ReplicaSettings(
 
         Duration idleTimeout,
         Duration drainTime,
+        boolean pollsOnly,
         @Nullable Drills drills) {
 
     /**

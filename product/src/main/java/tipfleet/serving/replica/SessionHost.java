@@ -51,6 +51,7 @@ final class SessionHost {
     private final Listener listener;
 
     private final Gate gate;
+    private final DirectReads direct;
     private final ReplicaSession session;
     private final DeadlineTimer timer;
     private final CountDownLatch left = new CountDownLatch(1);
@@ -69,7 +70,7 @@ final class SessionHost {
         this.listener = listener;
         session = new ReplicaSession(id, addresses, new SecureRandom().nextLong(), stored, new Effects());
         timer = new DeadlineTimer(loop, session::nextDeadlineNanos, session::tick);
-        DirectReads direct = new DirectReads(
+        direct = new DirectReads(
                 polls, loop, (result, callback) -> timer.run(now -> session.confirm(result, callback, now)));
         gate = new Gate(store, new Gate.Confirmer() {
             @Override
@@ -86,6 +87,10 @@ final class SessionHost {
 
     Gate gate() {
         return gate;
+    }
+
+    long directBatches() {
+        return direct.added();
     }
 
     /** Must be called on the control loop. */
