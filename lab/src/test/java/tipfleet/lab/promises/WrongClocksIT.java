@@ -62,9 +62,7 @@ class WrongClocksIT {
         long missedNanos = 0;
         for (int pause = 0; pause < PAUSES; pause++) {
             assertThat(fleet.query(front, "/v1/tip").at("/block/hash")).isEqualTo(tip.hash());
-            if (front.equals(GATEWAY)) {
-                UpFleet.eventually(this::leases, granted -> granted > 0);
-            }
+            readUntilItHasALease(front);
             fleet.pause(front);
             long pausedAt = System.nanoTime();
             moveTip();
@@ -116,6 +114,18 @@ class WrongClocksIT {
         });
         UpFleet.eventually(
                 () -> Http.get(fleet.url(node).resolve("/health/ready")).status(), status -> status == 200);
+    }
+
+    /** The gateway always has one. A replica takes one when it is busy. */
+    private void readUntilItHasALease(String front) {
+        UpFleet.eventually(
+                () -> {
+                    for (int read = 0; read < 100; read++) {
+                        fleet.query(front, "/v1/tip");
+                    }
+                    return leases();
+                },
+                granted -> granted >= (front.equals(GATEWAY) ? 1 : 2));
     }
 
     private double leases() throws IOException, InterruptedException {
