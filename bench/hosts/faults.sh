@@ -47,7 +47,7 @@ fault() {
 }
 
 begin_fault_log() {
-  echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} tip-read=lease clock-error-ms=$clock_error_ms"
+  echo "faults 1 replicas=${#replicas[@]} coordinators=${#coordinators[@]} clock-error-ms=$clock_error_ms"
   for i in "${!replicas[@]}"; do echo "node replica-$i http://${replicas[i]}:$port"; done
   for i in "${!clients[@]}"; do echo "node gateway-$i http://${clients[i]}:$port"; done
 }

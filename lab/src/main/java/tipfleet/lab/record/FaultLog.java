@@ -7,14 +7,12 @@ import tipfleet.protocol.ledger.Hash;
 /**
  * What was done to a fleet during a run. {@link FaultLogParser} has its text form.
  *
- * @param leased whether replicas read the tip under leases, rather than confirming each read
  * @param clockErrorMicros how far these times may be from the true time
  * @param addresses each replica's name, by its URL or its host
  */
 public record FaultLog(
         int replicas,
         int coordinators,
-        boolean leased,
         long clockErrorMicros,
         Map<String, String> addresses,
         List<Fault> faults,
@@ -22,7 +20,7 @@ public record FaultLog(
     public static final String FILE_NAME = "faults.txt";
 
     /** A run in which nothing was done to the fleet, so that its shape does not matter. */
-    public static final FaultLog NONE = new FaultLog(1, 1, true, 0, Map.of(), List.of(), List.of());
+    public static final FaultLog NONE = new FaultLog(1, 1, 0, Map.of(), List.of(), List.of());
 
     /** One try at exporting a former tip, and whether it came out as it was published. */
     public record Export(Hash block, boolean intact) {}

@@ -18,7 +18,7 @@ import tipfleet.protocol.ledger.Hash;
  * Reads a fault log, which is plain text so that any tool that makes faults can write one.
  *
  * <pre>
- * faults 1 replicas=400 coordinators=5 tip-read=lease clock-error-ms=20
+ * faults 1 replicas=400 coordinators=5 clock-error-ms=20
  * node replica-7 http://10.0.0.17:7100     # a URL or a host, for each replica that has a fault
  * 1800000012.250 kill replica-7 coordinator-1
  * 1800000020 heal replica-7 coordinator-1
@@ -30,10 +30,12 @@ import tipfleet.protocol.ledger.Hash;
  * Times are seconds since 1970, and timed lines may come in any order.
  */
 public final class FaultLogParser {
-    private static final String HEADER_FORM =
-            "faults 1 replicas=N coordinators=N tip-read=lease|confirm clock-error-ms=N";
+    private static final String HEADER_FORM = "faults 1 replicas=N coordinators=N clock-error-ms=N";
+
+    /** Logs of 0.4.0 also name a read mode, which no longer matters. */
     private static final Pattern HEADER = Pattern.compile("faults 1 replicas=([1-9][0-9]{0,5})"
-            + " coordinators=([1-9]) tip-read=(lease|confirm) clock-error-ms=([0-9]{1,6})");
+            + " coordinators=([1-9])(?: tip-read=(?:lease|confirm))? clock-error-ms=([0-9]{1,6})");
+
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,11}(\\.[0-9]{1,9})?");
 
     private record Line(int number, List<String> words) {}
@@ -72,8 +74,7 @@ public final class FaultLogParser {
         return new FaultLog(
                 Integer.parseInt(header.group(1)),
                 Integer.parseInt(header.group(2)),
-                header.group(3).equals("lease"),
-                Long.parseLong(header.group(4)) * 1000,
+                Long.parseLong(header.group(3)) * 1000,
                 parser.addresses,
                 parser.faults,
                 parser.exports);

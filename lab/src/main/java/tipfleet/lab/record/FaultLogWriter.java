@@ -15,7 +15,7 @@ public final class FaultLogWriter implements AutoCloseable {
 
     public FaultLogWriter(Path directory, int replicas, int coordinators) throws IOException {
         out = Files.newBufferedWriter(Files.createDirectories(directory).resolve(FaultLog.FILE_NAME));
-        line("faults 1 replicas=%d coordinators=%d tip-read=lease clock-error-ms=0".formatted(replicas, coordinators));
+        line("faults 1 replicas=%d coordinators=%d clock-error-ms=0".formatted(replicas, coordinators));
     }
 
     public void node(String name, String url) {

@@ -148,13 +148,6 @@ class CheckerTest {
     }
 
     @Test
-    void aConfirmingReplicaMayAnswerNothingAfterTheCut() throws IOException {
-        run.confirming();
-
-        assertBroken(cutOffAnsweringFor(0.02), "replica-1 was cut off", P3);
-    }
-
-    @Test
     void answeringRightThroughACutBreaksP3() throws IOException {
         assertBroken(cutOffAnsweringFor(60), "replica-1 was cut off", P3);
     }

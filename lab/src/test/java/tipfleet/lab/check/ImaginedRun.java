@@ -48,7 +48,6 @@ final class ImaginedRun {
 
     private final Path directory;
     private final List<String> faults = new ArrayList<>();
-    private String tipRead = "lease";
     private long secondHostAhead;
     private long clockError;
     private int stagedBlocks;
@@ -102,11 +101,6 @@ final class ImaginedRun {
         return this;
     }
 
-    ImaginedRun confirming() {
-        tipRead = "confirm";
-        return this;
-    }
-
     ImaginedRun withSecondClockAhead(long micros, long statedError) {
         secondHostAhead = micros;
         clockError = statedError;
@@ -124,8 +118,7 @@ final class ImaginedRun {
     }
 
     String faultLog() {
-        StringBuilder text = new StringBuilder(
-                "faults 1 replicas=5 coordinators=3 tip-read=%s clock-error-ms=0\n".formatted(tipRead));
+        StringBuilder text = new StringBuilder("faults 1 replicas=5 coordinators=3 clock-error-ms=0\n");
         for (int replica = 0; replica < REPLICAS; replica++) {
             text.append("node replica-%d host%1$d\n".formatted(replica));
         }
