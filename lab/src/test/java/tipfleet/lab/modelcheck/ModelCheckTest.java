@@ -1,5 +1,11 @@
 package tipfleet.lab.modelcheck;
 
+import java.util.function.BiConsumer;
+import tipfleet.lab.modelcheck.RecoverySetup.Bounds;
+import tipfleet.lab.modelcheck.RecoverySetup.Faults;
+import tipfleet.lab.modelcheck.RecoverySetup.Flaw;
+import tipfleet.lab.modelcheck.RecoverySetup.Order;
+import tipfleet.lab.modelcheck.RecoverySetup.Reads;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
@@ -11,9 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tipfleet.lab.modelcheck.FoundingModel.Faults;
 import tipfleet.lab.modelcheck.LeaseModel.Clock;
-import tipfleet.lab.modelcheck.PolledRecoveryModel.Order;
 
 /** Each rule holds in every state within its bounds, and fails without any one of its parts. It prints how it fails. */
 @Tag("long")
@@ -78,128 +82,104 @@ class ModelCheckTest {
     }
 
     @Nested
-    class Foundings {
+    class Recovery {
+        private static final Bounds ONE_FOUNDING = new Bounds(3, 1, 1, 1, 0, false);
+        private static final Bounds SLOW_REJOINS = new Bounds(3, 1, 1, 1, 0, true);
+        private static final Bounds TWO_BLOCKS = new Bounds(3, 2, 1, 1, 0, false);
+        private static final Bounds TWO_TERMS = new Bounds(3, 1, 1, 2, 0, false);
+        private static final Bounds TWO_FOUNDINGS = new Bounds(3, 1, 2, 1, 0, false);
+        private static final Bounds BACKUP = new Bounds(3, 1, 1, 1, 1, false);
+
         @ParameterizedTest
         @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
-        void loseNoOwedTip(Faults faults) {
-            run(true, rule(faults, 3, 1, 2, 1, 0));
+        void losesNoOwedTip(Faults faults) {
+            holds(faults, Reads.COMMITS, TWO_FOUNDINGS);
             if (FULL) {
-                run(true, rule(faults, 3, 2, 2, 1, 0));
-                run(true, rule(faults, 3, 1, 1, 2, 1));
-                run(true, rule(faults, 5, 1, 1, 1, 0));
+                holds(faults, Reads.COMMITS, new Bounds(3, 2, 2, 1, 0, false), new Bounds(3, 1, 1, 2, 1, false));
+                holds(faults, Reads.COMMITS, new Bounds(5, 1, 1, 1, 0, false));
+            }
+        }
+
+        @ParameterizedTest
+        @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
+        void letsNoPollProveAnOlderTip(Faults faults) {
+            holds(faults, Reads.POLLS, SLOW_REJOINS);
+            if (FULL) {
+                holds(faults, Reads.POLLS, TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS, BACKUP);
+            }
+            if (FULL && faults == Faults.INTACT_DISKS) {
+                // Only with five nodes can the answers to a rejoin come from nodes that never ran at one moment.
+                holds(faults, Reads.POLLS, new Bounds(5, 1, 1, 1, 0, true));
+            }
+        }
+
+        @ParameterizedTest
+        @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
+        void letsNoLeaseOutliveItsTip(Faults faults) {
+            holds(faults, Reads.LEASES, FULL || faults == Faults.INTACT_DISKS ? ONE_FOUNDING : new Bounds(3, 1, 0, 2, 0, false));
+            if (FULL && faults == Faults.INTACT_DISKS) {
+                holds(faults, Reads.LEASES, TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS);
             }
         }
 
         @Test
         void cannotKeepATipThatOnlySilentNodesKnow() {
-            run(false, rule(Faults.MINORITY_OLD_ALL_OWED, 3, 1, 2, 1, 0));
+            run(false, new RecoverySetup(Faults.MINORITY_OLD_ALL_OWED, Order.TWO_COMMITS, Flaw.NONE, Reads.COMMITS, TWO_FOUNDINGS));
+        }
+
+        @Test
+        void needsTheRecordBetweenTwoCommits() {
+            Bounds threeTerms = new Bounds(3, 1, 0, 3, 0, false);
+            run(false, new RecoverySetup(Faults.MINORITY_OLD, Order.RECORD_THEN_COMMIT, Flaw.NONE, Reads.POLLS, threeTerms));
+            run(false, new RecoverySetup(Faults.MINORITY_OLD, Order.COMMIT_THEN_RECORD, Flaw.NONE, Reads.POLLS, SLOW_REJOINS));
         }
 
         /** Each flaw has faults and bounds under which it shows. The rule is checked under the same or wider ones. */
         @ParameterizedTest
         @EnumSource(mode = EXCLUDE, names = "NONE")
-        void needEveryPartOfTheRule(FoundingModel.Flaw flaw) {
+        void needsEveryPartOfTheRule(Flaw flaw) {
             Faults faults = switch (flaw) {
-                case NO_CLAIM_ON_DISK, REJOIN_FROM_LEADER_ALONE -> Faults.INTACT_DISKS;
+                case NO_CLAIM_ON_DISK,
+                        REJOIN_ENDS_SILENCE,
+                        REJOIN_ON_OLD_ANSWERS,
+                        REJOIN_FROM_LEADER_ALONE,
+                        ANNOUNCED_AT_COMMIT,
+                        RESTART_ENDS_LEASES,
+                        CLAIM_ENDS_LEASES -> Faults.INTACT_DISKS;
                 case PEERS_REPLACE_ARCHIVE -> Faults.ANY_OLD;
-                case REPLICAS_IGNORED -> Faults.ANY_OLD_REPLICA_ANSWERS;
+                case REPLICAS_IGNORED, OWED_BEFORE_A_REPLICA_KNOWS -> Faults.ANY_OLD_REPLICA_ANSWERS;
                 default -> Faults.MINORITY_OLD;
             };
-            run(
-                    false,
-                    switch (flaw) {
-                        case RESUME_OLD_GROUP, REJOIN_FROM_LEADER_ALONE, NO_NONCE ->
-                            new FoundingModel.Setup(faults, flaw, 3, 1, 1, 2, 0);
-                        case ONE_KEY_OVERWRITTEN -> new FoundingModel.Setup(faults, flaw, 3, 2, 1, 1, 0);
-                        case NEWEST_BY_EPOCH -> new FoundingModel.Setup(faults, flaw, 3, 3, 1, 1, 0);
-                        default -> new FoundingModel.Setup(faults, flaw, 3, 1, 2, 1, 0);
-                    });
-        }
-
-        private static FoundingModel.Setup rule(
-                Faults faults, int nodes, int blocks, int foundings, int terms, int backups) {
-            return new FoundingModel.Setup(faults, FoundingModel.Flaw.NONE, nodes, blocks, foundings, terms, backups);
-        }
-
-        private static void run(boolean sound, FoundingModel.Setup setup) {
-            check("founding, " + setup, sound, new FoundingModel(setup));
-        }
-    }
-
-    @Nested
-    class PollsWithRecovery {
-        private static final PolledRecoveryModel.Bounds ONE_FOUNDING =
-                new PolledRecoveryModel.Bounds(3, 1, 1, 1, 0, true);
-        private static final PolledRecoveryModel.Bounds TWO_BLOCKS =
-                new PolledRecoveryModel.Bounds(3, 2, 1, 1, 0, false);
-        private static final PolledRecoveryModel.Bounds TWO_TERMS =
-                new PolledRecoveryModel.Bounds(3, 1, 1, 2, 0, false);
-        private static final PolledRecoveryModel.Bounds TWO_FOUNDINGS =
-                new PolledRecoveryModel.Bounds(3, 1, 2, 1, 0, false);
-        private static final PolledRecoveryModel.Bounds LEASES =
-                new PolledRecoveryModel.Bounds(3, 1, 1, 1, 0, false).withLeases();
-        private static final PolledRecoveryModel.Bounds BACKUP = new PolledRecoveryModel.Bounds(3, 1, 1, 1, 1, false);
-
-        /** Only with five nodes can the answers to a rejoin come from nodes that never ran at one moment. */
-        private static final PolledRecoveryModel.Bounds FIVE_NODES =
-                new PolledRecoveryModel.Bounds(5, 1, 1, 1, 0, true);
-
-        @ParameterizedTest
-        @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
-        void neverProveAnOlderTip(Faults faults) {
-            run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, ONE_FOUNDING);
-            if (FULL || faults == Faults.INTACT_DISKS || faults == Faults.MINORITY_OLD) {
-                run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, LEASES);
-            }
-            if (FULL) {
-                Stream.of(TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS, BACKUP)
-                        .forEach(bounds -> run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, bounds));
-            }
-            if (FULL && faults == Faults.INTACT_DISKS) {
-                run(true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, FIVE_NODES);
-                Stream.of(TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS)
-                        .forEach(bounds -> run(
-                                true, faults, Order.TWO_COMMITS, PolledRecoveryModel.Flaw.NONE, bounds.withLeases()));
+            BiConsumer<Reads, Bounds> fails =
+                    (reads, bounds) -> run(false, new RecoverySetup(faults, Order.TWO_COMMITS, flaw, reads, bounds));
+            switch (flaw) {
+                case RESTART_ENDS_LEASES, CLAIM_ENDS_LEASES -> fails.accept(Reads.LEASES, ONE_FOUNDING);
+                case REJOIN_ENDS_SILENCE -> fails.accept(Reads.POLLS, TWO_TERMS);
+                case EPOCH_ONLY -> fails.accept(Reads.POLLS, TWO_BLOCKS);
+                case REJOIN_BEFORE_FIRST_START,
+                        REJOIN_ON_OLD_ANSWERS,
+                        REJOIN_FROM_LEADER_ALONE,
+                        SEEDED_NODE_ANSWERS,
+                        RESTARTED_NODE_ANSWERS,
+                        ANNOUNCED_AT_COMMIT,
+                        NO_NONCE,
+                        LIST_BEFORE_STOP,
+                        OWED_BEFORE_A_REPLICA_KNOWS -> fails.accept(Reads.POLLS, SLOW_REJOINS);
+                case RESUME_OLD_GROUP -> fails.accept(Reads.COMMITS, TWO_TERMS);
+                case ONE_KEY_OVERWRITTEN -> fails.accept(Reads.COMMITS, TWO_BLOCKS);
+                case NEWEST_BY_EPOCH -> fails.accept(Reads.COMMITS, new Bounds(3, 3, 1, 1, 0, false));
+                default -> fails.accept(Reads.COMMITS, TWO_FOUNDINGS);
             }
         }
 
-        @Test
-        void needTheRecordBetweenTwoCommits() {
-            PolledRecoveryModel.Bounds threeTerms = new PolledRecoveryModel.Bounds(3, 1, 0, 3, 0, false);
-            run(false, Faults.MINORITY_OLD, Order.RECORD_THEN_COMMIT, PolledRecoveryModel.Flaw.NONE, threeTerms);
-            run(false, Faults.MINORITY_OLD, Order.COMMIT_THEN_RECORD, PolledRecoveryModel.Flaw.NONE, ONE_FOUNDING);
+        private static void holds(Faults faults, Reads reads, Bounds... all) {
+            for (Bounds bounds : all) {
+                run(true, new RecoverySetup(faults, Order.TWO_COMMITS, Flaw.NONE, reads, bounds));
+            }
         }
 
-        @ParameterizedTest
-        @EnumSource(mode = EXCLUDE, names = "NONE")
-        void needEveryPartOfTheRule(PolledRecoveryModel.Flaw flaw) {
-            Faults faults = switch (flaw) {
-                case REJOIN_ENDS_SILENCE, REJOIN_ON_OLD_ANSWERS, REJOIN_FROM_LEADER_ALONE, ANNOUNCED_AT_COMMIT ->
-                    Faults.INTACT_DISKS;
-                case OWED_BEFORE_A_REPLICA_KNOWS -> Faults.ANY_OLD_REPLICA_ANSWERS;
-                default -> Faults.MINORITY_OLD;
-            };
-            run(
-                    false,
-                    faults,
-                    Order.TWO_COMMITS,
-                    flaw,
-                    switch (flaw) {
-                        case REJOIN_ENDS_SILENCE -> TWO_TERMS;
-                        case EPOCH_ONLY -> TWO_BLOCKS;
-                        case RESTART_ENDS_LEASES, CLAIM_ENDS_LEASES -> LEASES;
-                        default -> ONE_FOUNDING;
-                    });
-        }
-
-        private static void run(
-                boolean sound,
-                Faults faults,
-                Order order,
-                PolledRecoveryModel.Flaw flaw,
-                PolledRecoveryModel.Bounds bounds) {
-            PolledRecoveryModel.Setup setup = new PolledRecoveryModel.Setup(faults, order, flaw, bounds);
-            check("polls with recovery, " + setup, sound, new PolledRecoveryModel(setup));
+        private static void run(boolean sound, RecoverySetup setup) {
+            check(setup.toString(), sound, new RecoveryModel(setup));
         }
     }
 
