@@ -8,8 +8,9 @@ final class PollsOnlyOption {
     // round trip and its stalls to every read. See journal/leases.md.
     @Option(
             names = "--polls-only",
-            description = "Take no tip lease, and poll the coordinator for every read. It is slower, but trusts no clock:"
-                    + " use it where two nodes may be virtual machines that are frozen together.")
+            description =
+                    "Take no tip lease, and poll the coordinator for every read. It is slower, but trusts no clock:"
+                            + " use it where two nodes may be virtual machines that are frozen together.")
     private boolean chosen;
 
     boolean isChosen() {

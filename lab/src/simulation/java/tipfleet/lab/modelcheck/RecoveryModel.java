@@ -1,22 +1,22 @@
 package tipfleet.lab.modelcheck;
 
-import java.util.Comparator;
-import tipfleet.lab.modelcheck.RecoverySetup.Bounds;
-import tipfleet.lab.modelcheck.RecoverySetup.Faults;
-import tipfleet.lab.modelcheck.RecoverySetup.Flaw;
-import tipfleet.lab.modelcheck.RecoverySetup.Order;
-import tipfleet.lab.modelcheck.RecoverySetup.Reads;
-import tipfleet.lab.modelcheck.ModelNode.Copy;
-import tipfleet.lab.modelcheck.ModelNode.Disk;
-import tipfleet.lab.modelcheck.ModelNode.Progress;
-import tipfleet.lab.modelcheck.ModelNode.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import tipfleet.lab.modelcheck.ModelNode.Copy;
+import tipfleet.lab.modelcheck.ModelNode.Disk;
+import tipfleet.lab.modelcheck.ModelNode.Progress;
+import tipfleet.lab.modelcheck.ModelNode.Role;
+import tipfleet.lab.modelcheck.RecoverySetup.Bounds;
+import tipfleet.lab.modelcheck.RecoverySetup.Faults;
+import tipfleet.lab.modelcheck.RecoverySetup.Flaw;
+import tipfleet.lab.modelcheck.RecoverySetup.Order;
+import tipfleet.lab.modelcheck.RecoverySetup.Reads;
 
 /**
  * The coordinator nodes, their disks and the archive: records, rejoins, claims and seeds, and the reads that they serve.
@@ -402,7 +402,13 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
         int started = has(Flaw.SEED_KEEPS_STARTED_TIP) ? newest.started() : 0;
         ModelLog seed = has(Flaw.SEED_TAKES_NEW_POSITION)
                 ? new ModelLog(claim.number(), 0, 0, newest.chosen(), 0, false)
-                : new ModelLog(newest.generation(), newest.term(), newest.index(), newest.chosen(), started, started != 0 && newest.recorded());
+                : new ModelLog(
+                        newest.generation(),
+                        newest.term(),
+                        newest.index(),
+                        newest.chosen(),
+                        started,
+                        started != 0 && newest.recorded());
         int inherited = has(Flaw.SEEDED_NODE_ANSWERS) || has(Flaw.REJOIN_BEFORE_FIRST_START) ? newest.started() : 0;
         RecoveryModel s = copy();
         s.set(g, new Generation(claim.number(), claim.claimInArchive(), seed, inherited, 0, 0, 0));
@@ -428,9 +434,7 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
             Generation claim = generations.get(g);
             if (!claim.claimInArchive() && !has(Flaw.NO_CLAIM_IN_ARCHIVE)) {
                 RecoveryModel s = copy();
-                s.set(
-                        g,
-                        claim.landed());
+                s.set(g, claim.landed());
                 next.accept("the claim of " + claim.number() + " lands in the archive", s);
             }
         }
@@ -476,7 +480,8 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
                 boolean open = leader.progress == Progress.APPENDED;
                 follower.acknowledged |= open && !commitsServe() ? leader.leaderBit() : 0;
                 int stored = commitsServe()
-                        ? s.count(node -> node.follows(leader.generation, leader.term) && node.disk.log().equals(log))
+                        ? s.count(node -> node.follows(leader.generation, leader.term)
+                                && node.disk.log().equals(log))
                         : 1 + s.count(node -> (node.acknowledged & leader.leaderBit()) != 0);
                 boolean commits = open && stored >= majority();
                 if (commits) {
@@ -548,7 +553,12 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
         int tip = tipAt(g, log);
         if (log.started() != 0) {
             Generation own = generations.get(g);
-            set(g, own.with(own.starts() | bit(tip), own.recorded() | (log.recorded() && !owesAll() ? bit(tip) : 0), own.committed()));
+            set(
+                    g,
+                    own.with(
+                            own.starts() | bit(tip),
+                            own.recorded() | (log.recorded() && !owesAll() ? bit(tip) : 0),
+                            own.committed()));
             leader.applied = has(Flaw.REJOIN_ENDS_SILENCE) ? tip : leader.applied;
             owed |= has(Flaw.ANNOUNCED_AT_COMMIT) ? tip : 0;
         }
@@ -634,7 +644,8 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
     private ModelLog newer(ModelLog held, ModelLog offered) {
         Comparator<ModelLog> order = Comparator.comparingInt(ModelLog::position);
         if (has(Flaw.NEWEST_BY_EPOCH)) {
-            order = Comparator.<ModelLog>comparingInt(log -> Integer.bitCount(log.chosen())).thenComparing(order);
+            order = Comparator.<ModelLog>comparingInt(log -> Integer.bitCount(log.chosen()))
+                    .thenComparing(order);
         }
         return order.compare(offered, held) > 0 ? offered : held;
     }

@@ -1,16 +1,11 @@
 package tipfleet.lab.modelcheck;
 
-import java.util.function.BiConsumer;
-import tipfleet.lab.modelcheck.RecoverySetup.Bounds;
-import tipfleet.lab.modelcheck.RecoverySetup.Faults;
-import tipfleet.lab.modelcheck.RecoverySetup.Flaw;
-import tipfleet.lab.modelcheck.RecoverySetup.Order;
-import tipfleet.lab.modelcheck.RecoverySetup.Reads;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
@@ -18,6 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tipfleet.lab.modelcheck.LeaseModel.Clock;
+import tipfleet.lab.modelcheck.RecoverySetup.Bounds;
+import tipfleet.lab.modelcheck.RecoverySetup.Faults;
+import tipfleet.lab.modelcheck.RecoverySetup.Flaw;
+import tipfleet.lab.modelcheck.RecoverySetup.Order;
+import tipfleet.lab.modelcheck.RecoverySetup.Reads;
 
 /** Each rule holds in every state within its bounds, and fails without any one of its parts. It prints how it fails. */
 @Tag("long")
@@ -116,7 +116,10 @@ class ModelCheckTest {
         @ParameterizedTest
         @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
         void letsNoLeaseOutliveItsTip(Faults faults) {
-            holds(faults, Reads.LEASES, FULL || faults == Faults.INTACT_DISKS ? ONE_FOUNDING : new Bounds(3, 1, 0, 2, 0, false));
+            holds(
+                    faults,
+                    Reads.LEASES,
+                    FULL || faults == Faults.INTACT_DISKS ? ONE_FOUNDING : new Bounds(3, 1, 0, 2, 0, false));
             if (FULL && faults == Faults.INTACT_DISKS) {
                 holds(faults, Reads.LEASES, TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS);
             }
@@ -124,14 +127,23 @@ class ModelCheckTest {
 
         @Test
         void cannotKeepATipThatOnlySilentNodesKnow() {
-            run(false, new RecoverySetup(Faults.MINORITY_OLD_ALL_OWED, Order.TWO_COMMITS, Flaw.NONE, Reads.COMMITS, TWO_FOUNDINGS));
+            run(
+                    false,
+                    new RecoverySetup(
+                            Faults.MINORITY_OLD_ALL_OWED, Order.TWO_COMMITS, Flaw.NONE, Reads.COMMITS, TWO_FOUNDINGS));
         }
 
         @Test
         void needsTheRecordBetweenTwoCommits() {
             Bounds threeTerms = new Bounds(3, 1, 0, 3, 0, false);
-            run(false, new RecoverySetup(Faults.MINORITY_OLD, Order.RECORD_THEN_COMMIT, Flaw.NONE, Reads.POLLS, threeTerms));
-            run(false, new RecoverySetup(Faults.MINORITY_OLD, Order.COMMIT_THEN_RECORD, Flaw.NONE, Reads.POLLS, SLOW_REJOINS));
+            run(
+                    false,
+                    new RecoverySetup(
+                            Faults.MINORITY_OLD, Order.RECORD_THEN_COMMIT, Flaw.NONE, Reads.POLLS, threeTerms));
+            run(
+                    false,
+                    new RecoverySetup(
+                            Faults.MINORITY_OLD, Order.COMMIT_THEN_RECORD, Flaw.NONE, Reads.POLLS, SLOW_REJOINS));
         }
 
         /** Each flaw has faults and bounds under which it shows. The rule is checked under the same or wider ones. */

@@ -1,10 +1,10 @@
 package tipfleet.serving.replica;
 
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tipfleet.protocol.poll.PollResult;

@@ -1,19 +1,19 @@
 package tipfleet.serving.replica;
 
-import java.util.function.LongSupplier;
-import tipfleet.runtime.control.Witnesses;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.RosterEntry;
+import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.serving.link.ByteBudget;
@@ -71,7 +71,8 @@ final class Neighbours implements AutoCloseable {
         List<Endpoint> wanted = busy ? next() : List.of();
         keepOnly(wanted);
         for (Endpoint neighbour : wanted) {
-            links.computeIfAbsent(neighbour, _ -> new ReplicaLink(network, pacer, neighbour, new ByteBudget(0), witnesses))
+            links.computeIfAbsent(
+                            neighbour, _ -> new ReplicaLink(network, pacer, neighbour, new ByteBudget(0), witnesses))
                     .check(System.nanoTime(), Timing.SECOND);
         }
     }

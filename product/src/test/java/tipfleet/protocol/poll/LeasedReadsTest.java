@@ -151,8 +151,8 @@ class LeasedReadsTest implements TipPoller.Host {
         if (!polls.contains(poll)) {
             polls.add(poll);
         }
-        PollReceipt receipt =
-                new PollReceipt(poll.number(), now, poll.lease() == null ? null : poll.lease().sentAt());
+        PollReceipt receipt = new PollReceipt(
+                poll.number(), now, poll.lease() == null ? null : poll.lease().sentAt());
         PollReply reply = new PollReply(new PollAnswer(TIP, StartNumbers.NONE), false, 0, new ClockId(nodesMachine, 1));
         replies.add(() -> poller.replied(node, receipt, reply, now));
     }
