@@ -78,11 +78,10 @@ final class Neighbours implements AutoCloseable {
     }
 
     private void keepOnly(List<Endpoint> wanted) {
-        for (Endpoint linked : List.copyOf(links.keySet())) {
-            if (!wanted.contains(linked)) {
-                links.remove(linked).close();
-            }
-        }
+        links.values().stream()
+                .filter(link -> !wanted.contains(link.endpoint()))
+                .forEach(ReplicaLink::close);
+        links.keySet().retainAll(wanted);
     }
 
     /** Going round the roster gives each replica about as many pings as it sends. */
