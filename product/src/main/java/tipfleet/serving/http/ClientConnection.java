@@ -152,11 +152,10 @@ final class ClientConnection {
         if (!writer.hasRoom() || requests.heldBytes() > MAX_QUEUED_BYTES) {
             requests.backOff();
         }
-        if (requests.isEmpty()) {
-            serve();
-        } else if (!serving && !serveScheduled) {
+        if (!serving && !serveScheduled) {
             // More answers may come in this round of the loop, and can share the write.
-            serveScheduled = dispatcher.execute(serveAgain);
+            serveScheduled = true;
+            dispatcher.writes.add(serveAgain);
         }
     }
 

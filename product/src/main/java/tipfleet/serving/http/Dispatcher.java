@@ -38,6 +38,7 @@ final class Dispatcher {
     final PortState port;
     final Responses responses;
     final Backend backend;
+    final WriteTurns writes;
 
     private final EventLoop loop;
     private final long maxHeldBytes;
@@ -58,6 +59,7 @@ final class Dispatcher {
         this.port = port;
         this.responses = new Responses(port.metrics, port.rpc);
         this.backend = backend;
+        this.writes = new WriteTurns(loop);
 
         this.rounds = new Rounds(port.limits.queueDelay(), System::nanoTime);
 
