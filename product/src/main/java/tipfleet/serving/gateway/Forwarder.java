@@ -1,8 +1,8 @@
 package tipfleet.serving.gateway;
 
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,8 +33,9 @@ public final class Forwarder implements Backend {
     private final ProofQueue proofs;
     private final AnswerCache<TipId> cache = new AnswerCache<>();
 
-    /** Attempts that are not late yet, oldest first. They share one timer, as all have the same time. */
-    private final Deque<HedgedCall.Attempt> young = new ArrayDeque<>();
+    /** Attempts that are not late yet, the soonest first. They share one timer. */
+    private final Queue<HedgedCall.Attempt> young =
+ new PriorityQueue<>((one, other) -> Long.signum(one.lateAtNanos - other.lateAtNanos));
 
     /** Calls that are late, or have no replica to ask. Each sweep looks at them. */
     private final Set<HedgedCall> troubled = new LinkedHashSet<>();
@@ -138,7 +139,7 @@ public final class Forwarder implements Backend {
     private void setTimer(long nowNanos) {
         if (!timerSet && !young.isEmpty()) {
             timerSet = true;
-            loop.schedule(findLateAttempts, young.element().lateAtNanos() - nowNanos, TimeUnit.NANOSECONDS);
+            loop.schedule(findLateAttempts, young.element().lateAtNanos - nowNanos, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -282,6 +282,7 @@ final class HedgedCall implements ProofQueue.Waiter {
     /** One replica's chance to answer. */
     final class Attempt implements ReplicaLink.Caller {
         final long sentNanos;
+        final long lateAtNanos;
         private final ReplicaLink link;
         private int id;
         private boolean costly;
@@ -290,14 +291,12 @@ final class HedgedCall implements ProofQueue.Waiter {
         Attempt(ReplicaLink link, long sentNanos) {
             this.link = link;
             this.sentNanos = sentNanos;
-        }
-
-        long lateAtNanos() {
-            return sentNanos + forwarder.hedging.delayNanos();
+            // Stalls come together when a block arrives, so a hedge is given less time than a first attempt.
+            lateAtNanos = sentNanos + forwarder.hedging.delayNanos() / (isRunning() ? 2 : 1);
         }
 
         boolean isLate(long nowNanos) {
-            return nowNanos - lateAtNanos() >= 0;
+            return nowNanos - lateAtNanos >= 0;
         }
 
         boolean isOver() {
