@@ -66,7 +66,7 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--port", defaultValue = "8080", description = "The port to listen on.")
     private int port;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
+    @Option(names = "--threads", paramLabel = "N", description = "Default: a third of the cores, but from 2 to 4.")
     private @Nullable Integer threads;
 
     @Option(
@@ -100,7 +100,9 @@ final class GatewayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Priorities.lowerCompiler();
-        int loops = threads == null ? Runtime.getRuntime().availableProcessors() : threads;
+        int loops = threads == null
+                ? GatewaySettings.defaultThreads(Runtime.getRuntime().availableProcessors())
+                : threads;
         var settings = new GatewaySettings(host, port, loops, connections, idle.timeout(), drainTime);
         ListWatch list = replicas.hasUrls() ? new ListWatch(replicas::read) : null;
         if (list == null && replicas.share().count() > 1) {

@@ -1,10 +1,10 @@
 package tipfleet.serving.gateway;
 
 import io.netty.channel.EventLoop;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +35,7 @@ public final class Forwarder implements Backend {
 
     /** Attempts that are not late yet, the soonest first. They share one timer. */
     private final Queue<HedgedCall.Attempt> young =
- new PriorityQueue<>((one, other) -> Long.signum(one.lateAtNanos - other.lateAtNanos));
+            new PriorityQueue<>((one, other) -> Long.signum(one.lateAtNanos - other.lateAtNanos));
 
     /** Calls that are late, or have no replica to ask. Each sweep looks at them. */
     private final Set<HedgedCall> troubled = new LinkedHashSet<>();

@@ -26,6 +26,14 @@ public record GatewaySettings(
         require("--max-connections", connections, 1, MAX_CONNECTIONS);
     }
 
+    /**
+     * Each thread has its own links and cache, so every further one means more packets and fewer hits. The kernel needs more
+     * cores for those packets than the threads do. journal/gateway-cores.md has the figures.
+     */
+    public static int defaultThreads(int cores) {
+        return Math.min(cores, Math.clamp(cores / 3, 2, 4));
+    }
+
     public static GatewaySettings onLoopback(int port) {
         return new GatewaySettings(
                 "127.0.0.1", port, 1, DEFAULT_CONNECTIONS, QueryLimits.DEFAULT.idleTimeout(), Duration.ZERO);
