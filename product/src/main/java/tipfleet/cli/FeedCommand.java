@@ -31,7 +31,7 @@ final class FeedCommand implements Callable<Integer> {
             names = "--spread-rate",
             paramLabel = "SIZE",
             converter = SizeConverter.class,
-            description = "Bytes a second at which new blocks go to the replicas. Default: 28MB while a tenth of them"
+            description = "Bytes a second at which new blocks go to the replicas. Default: 22MB while a tenth of them"
                     + " report stalls, and otherwise full speed.")
     private long spreadBytesPerSecond;
 

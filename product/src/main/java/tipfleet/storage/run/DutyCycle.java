@@ -18,7 +18,7 @@ public final class DutyCycle {
     private static final long LOOK_NANOS = 20_000_000;
 
     /** Longer than a full-size block takes, and short enough that a stuck download does not stop the job. */
-    private static final long LONGEST_YIELD_NANOS = 700_000_000;
+    private static final long LONGEST_YIELD_NANOS = 1_200_000_000;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
