@@ -1,5 +1,6 @@
 package tipfleet.storage.relay;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Map;
@@ -17,7 +18,7 @@ final class ChunkReceiver {
     private final Pushes pushes;
     private final ChunkScheduler<Connection, Hash> scheduler;
     private final Uploads uploads;
-    private final RelayStorage files;
+    private final DeltaBases bases;
     private final RelayMetrics metrics;
     private long liveChunkNanos = System.nanoTime();
 
@@ -27,13 +28,13 @@ final class ChunkReceiver {
             Pushes pushes,
             ChunkScheduler<Connection, Hash> scheduler,
             Uploads uploads,
-            RelayStorage files,
+            DeltaBases bases,
             RelayMetrics metrics) {
         this.downloads = downloads;
         this.pushes = pushes;
         this.scheduler = scheduler;
         this.uploads = uploads;
-        this.files = files;
+        this.bases = bases;
         this.metrics = metrics;
     }
 
@@ -101,8 +102,13 @@ final class ChunkReceiver {
         pushes.forward(delta);
         ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(ChunkDigests.CHUNK_BYTES);
         try {
+            ByteBuffer expanded = bytes.nioBuffer(0, ChunkDigests.CHUNK_BYTES);
             Message.Push chunk = new Message.Push(delta.block(), delta.chunk(), delta.digest(), false, bytes);
-            if (Deltas.expand(delta.bytes().duplicate(), files, bytes) && isSound(chunk)) {
+            if (!Deltas.expand(delta.bytes().nioBuffer(), bases, expanded)) {
+                return;
+            }
+            bytes.writerIndex(expanded.limit());
+            if (isSound(chunk)) {
                 metrics.savedBytes.inc(
                         Math.max(0, bytes.readableBytes() - delta.bytes().readableBytes()));
                 keep(chunk);

@@ -1,5 +1,6 @@
 package tipfleet.storage.relay;
 
+import java.nio.BufferUnderflowException;
 import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
 
 import io.netty.buffer.ByteBuf;
@@ -24,7 +25,7 @@ import tipfleet.protocol.ledger.Hash;
  *
  * <pre>
  * delta = bases:1 (block hash:32)* step*
- * step  = new:3 bytes, then, unless the delta ends, repeated:3 base:1 offset:4
+ * step  = new:4 bytes, then, unless the delta ends, repeated:3 base:1 offset:4
  * </pre>
  *
  * <p>Nothing rests on a delta being right. The chunk that it gives is checked against its digest like any other, and a
@@ -53,33 +54,30 @@ public final class Deltas {
     /**
      * Writes the chunk that a delta stands for, or returns false if the delta is malformed or a base cannot be read.
      *
-     * @param chunk an empty buffer with room for a whole chunk
+     * @param chunk a buffer with room for a whole chunk, whose limit is set to the end of what was written
      */
-    static boolean expand(ByteBuf delta, RelayStorage files, ByteBuf chunk) {
-        // Mapping a file costs less than the hundreds of reads that one chunk would take.
-        try (Arena arena = Arena.ofConfined()) {
-            ByteBuffer[] bases = new ByteBuffer[delta.readUnsignedByte()];
+    static boolean expand(ByteBuffer delta, DeltaBases files, ByteBuffer chunk) {
+        // Forks are rare, so this often runs before it is compiled. It makes no objects in its loop.
+        try {
+            ByteBuffer[] bases = new ByteBuffer[Byte.toUnsignedInt(delta.get())];
             for (int i = 0; i < bases.length; i++) {
-                Optional<Path> path = files.find(Hash.of(ByteBufUtil.getBytes(delta.readSlice(Hash.BYTES))));
-                if (path.isEmpty()) {
-                    return false;
-                }
-                try (FileChannel file = FileChannel.open(path.get())) {
-                    bases[i] = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena)
-                            .asByteBuffer();
+                bases[i] = files.map(Hash.read(delta));
+            }
+            int at = 0;
+            while (delta.hasRemaining()) {
+                int fresh = delta.getInt();
+                chunk.put(at, delta, delta.position(), fresh);
+                delta.position(delta.position() + fresh);
+                at += fresh;
+                if (delta.hasRemaining()) {
+                    int lengthAndBase = delta.getInt();
+                    chunk.put(at, bases[lengthAndBase & 0xFF], delta.getInt(), lengthAndBase >>> Byte.SIZE);
+                    at += lengthAndBase >>> Byte.SIZE;
                 }
             }
-            ByteBuffer out = chunk.nioBuffer(0, chunk.capacity());
-            while (delta.isReadable()) {
-                out.put(delta.readSlice(delta.readUnsignedMedium()).nioBuffer());
-                if (delta.isReadable()) {
-                    int length = delta.readUnsignedMedium();
-                    out.put(bases[delta.readUnsignedByte()].slice(delta.readInt(), length));
-                }
-            }
-            chunk.writerIndex(out.position());
+            chunk.limit(at);
             return true;
-        } catch (IOException | IndexOutOfBoundsException | BufferOverflowException | InternalError e) {
+        } catch (IOException | IndexOutOfBoundsException | BufferUnderflowException | InternalError e) {
             // The last is how a failed read of a mapped file shows.
             return false;
         }
@@ -91,13 +89,13 @@ public final class Deltas {
         bases.forEach(base -> out.writeBytes(base.toBytes()));
         int at = 0;
         for (Repeat repeat : repeats) {
-            out.writeMedium(repeat.at() - at).writeBytes(chunk.slice(at, repeat.at() - at));
+            out.writeInt(repeat.at() - at).writeBytes(chunk.slice(at, repeat.at() - at));
             out.writeMedium(repeat.length())
                     .writeByte(bases.indexOf(repeat.base()))
                     .writeInt(repeat.atInBase());
             at = repeat.at() + repeat.length();
         }
         int rest = chunk.limit() - at;
-        return ByteBufUtil.getBytes(out.writeMedium(rest).writeBytes(chunk.slice(at, rest)));
+        return ByteBufUtil.getBytes(out.writeInt(rest).writeBytes(chunk.slice(at, rest)));
     }
 }

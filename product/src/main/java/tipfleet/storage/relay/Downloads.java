@@ -38,6 +38,8 @@ final class Downloads implements Connection.Handler {
 
     private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
 
+    private static final Duration KEEP_BASES_MAPPED = Duration.ofSeconds(1);
+
     private final Loop loop;
     private final Uploads uploads;
     private final RelayMetrics metrics;
@@ -67,8 +69,9 @@ final class Downloads implements Connection.Handler {
         this.loop = loop;
         this.uploads = uploads;
         this.metrics = metrics;
+        DeltaBases bases = new DeltaBases(files, unmap -> loop.after(KEEP_BASES_MAPPED.toNanos(), unmap));
         receiver =
-                new ChunkReceiver(Collections.unmodifiableMap(downloads), pushes, scheduler, uploads, files, metrics);
+                new ChunkReceiver(Collections.unmodifiableMap(downloads), pushes, scheduler, uploads, bases, metrics);
         requestSoon = loop.coalesced(Duration.ZERO, this::request);
         links = new SourceLinks(loop, dial, this, this::sourcesChanged);
     }

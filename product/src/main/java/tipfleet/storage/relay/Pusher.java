@@ -31,8 +31,8 @@ final class Pusher {
     /** A byte that a replica copies from its own disk costs it no packet, but is still hashed and written. */
     private static final int COPIED_BYTES_PER_SENT_BYTE = 3;
 
-    /** @param length that of the chunk, which a delta stands for */
-    private record Ready(Message.Push push, int length) {}
+    /** @param cost what the chunk costs a replica, as a number of bytes sent whole */
+    private record Ready(Message.Push push, int cost) {}
 
     private static final Comparator<Ready> LOWEST_FIRST =
             Comparator.comparingInt(ready -> ready.push().chunk());
@@ -57,13 +57,19 @@ final class Pusher {
         fixedBytesPerSecond = rate;
     }
 
-    /** The bytes must be on the heap, since they are never released. */
+    /**
+     * The bytes must be on the heap, since they are never released.
+     *
+     * @param length that of the chunk, which a delta stands for
+     */
     void push(Message.Push push, int length) {
         boolean idle = queuedBytes == 0;
+        int sent = push.bytes().readableBytes();
+        int cost = sent + (length - sent) / COPIED_BYTES_PER_SENT_BYTE;
         unannounced
                 .computeIfAbsent(push.block(), _ -> new PriorityQueue<>(LOWEST_FIRST))
-                .add(new Ready(push, length));
-        queuedBytes += length;
+                .add(new Ready(push, cost));
+        queuedBytes += cost;
         long usual = children.stalls().callsForPacing() ? PACED_BYTES_PER_SECOND : FULL_BYTES_PER_SECOND;
         long needed = queuedBytes * 1_000 / LONGEST_BACKLOG.toMillis();
         // A rate that has been raised stays so until the backlog is gone.
@@ -81,7 +87,7 @@ final class Pusher {
         Queue<Ready> waiting = unannounced.remove(announcement.block());
         Queue<Ready> repeated = waiting == null ? null : announced.put(announcement.block(), waiting);
         if (repeated != null) {
-            repeated.forEach(ready -> queuedBytes -= ready.length());
+            repeated.forEach(ready -> queuedBytes -= ready.cost());
         }
     }
 
@@ -94,10 +100,8 @@ final class Pusher {
             }
             Ready next = takeFirst(announced.isEmpty() ? unannounced : announced);
             children.push(next.push());
-            queuedBytes -= next.length();
-            int sent = next.push().bytes().readableBytes();
-            int cost = sent + (next.length() - sent) / COPIED_BYTES_PER_SENT_BYTE;
-            credit.spend(cost * 1_000_000_000L / bytesPerSecond, nowNanos);
+            queuedBytes -= next.cost();
+            credit.spend(next.cost() * 1_000_000_000L / bytesPerSecond, nowNanos);
         }
     }
 

@@ -91,9 +91,10 @@ class DeltasTest implements RelayStorage {
     }
 
     private Optional<byte[]> expand(byte[] delta) {
-        ByteBuf chunk = Unpooled.buffer(CHUNK_BYTES);
-        return Deltas.expand(Unpooled.wrappedBuffer(delta), this, chunk)
-                ? Optional.of(ByteBufUtil.getBytes(chunk))
-                : Optional.empty();
+        ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
+        List<Runnable> unmappings = new ArrayList<>();
+        boolean expanded = Deltas.expand(ByteBuffer.wrap(delta), new DeltaBases(this, unmappings::add), chunk);
+        unmappings.forEach(Runnable::run);
+        return expanded ? Optional.of(Arrays.copyOf(chunk.array(), chunk.limit())) : Optional.empty();
     }
 }
