@@ -2,16 +2,18 @@ package tipfleet.lab.synthetic;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.ingest.publish.OverlappedPosts;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
@@ -157,33 +159,18 @@ public final class Publisher implements AutoCloseable {
         while (blocksLeft > 0) {
             // A ledger has a fork's blocks all at once, so making them must not count as the fleet's lag.
             List<SyntheticBlock> branch = nextBranch(ledger);
-            List<Block> spelledOut =
-                    branch.stream().map(SyntheticBlock::toBlock).toList();
+            Queue<Block> spelledOut =
+                    branch.stream().map(SyntheticBlock::toBlock).collect(Collectors.toCollection(ArrayDeque::new));
             // Time lost to an outage is not made up, or the fleet would get a flood just as it recovers.
             long earliestNanos = System.nanoTime() - settings.interval().toNanos();
             dueNanos = Math.max(dueNanos + branch.getFirst().delay().toNanos(), earliestNanos);
-            publish(branch, spelledOut, dueNanos);
+            for (SyntheticBlock block : branch) {
+                tendUntil(dueNanos);
+                kept.add(post(block, spelledOut.remove()));
+            }
         }
         while (!kept.headIsTip()) {
             tendUntil(System.nanoTime() + POLL.toNanos());
-        }
-    }
-
-    private void publish(List<SyntheticBlock> branch, List<Block> spelledOut, long dueNanos)
-            throws InterruptedException {
-        try (var middle = new OverlappedPosts(
-                branch.size(),
-                i -> listener.offering(branch.get(i)),
-                i -> feed.post(spelledOut.get(i), Placement.STAGED))) {
-            for (int i = 0; i < branch.size(); i++) {
-                tendUntil(dueNanos);
-                if (middle.stage(i)) {
-                    listener.accepted(branch.get(i));
-                    kept.add(branch.get(i));
-                } else {
-                    kept.add(post(branch.get(i), spelledOut.get(i)));
-                }
-            }
         }
     }
 

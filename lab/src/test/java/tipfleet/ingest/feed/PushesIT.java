@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -34,7 +33,7 @@ import tipfleet.storage.blockfile.EncodedBlock;
 @Timeout(180)
 class PushesIT {
     @Test
-    void aBlockSpreadsWhileItIsPostedAndItsChildMayOvertakeIt(@TempDir Path directory) throws Exception {
+    void aBlockSpreadsWhileItIsStillBeingPosted(@TempDir Path directory) throws Exception {
         SyntheticLedger ledger = new SyntheticLedger(
                 LedgerSettings.of(3, 4_000_000, Duration.ofSeconds(1)).withForkPercent(0));
         try (LocalFleet fleet = LocalFleet.start(FleetSettings.onFreePorts(directory, 2, 1));
@@ -47,7 +46,6 @@ class PushesIT {
                 return metric(fleet, "received_bytes") > metric(fleet, "requested_bytes");
             });
             byte[] body = BinaryBlock.toBytes(ledger.next().toBlock());
-            Block child = ledger.next().toBlock();
             double before = metric(fleet, "received_bytes");
             String head =
                     "POST /v1/blocks HTTP/1.1\r\nHost: feed\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
@@ -56,12 +54,12 @@ class PushesIT {
             slow.getOutputStream().write(head.getBytes(US_ASCII));
             slow.getOutputStream().write(body, 0, body.length - 1);
             await().until(() -> metric(fleet, "received_bytes") - before > body.length / 2.0);
-            FutureTask<Receipt> overtaking = new FutureTask<>(() -> feed.publishAndAwaitTip(child));
-            Thread.startVirtualThread(overtaking);
-            await().until(() -> metric(fleet, "received_bytes") - before > 1.5 * body.length);
             slow.getOutputStream().write(body[body.length - 1]);
 
-            assertThat(overtaking.get().status()).isEqualTo(Receipt.Status.TIP);
+            assertThat(new String(slow.getInputStream().readNBytes(12), US_ASCII))
+                    .isEqualTo("HTTP/1.1 202");
+            assertThat(feed.publishAndAwaitTip(ledger.next().toBlock()).status())
+                    .isEqualTo(Receipt.Status.TIP);
         }
     }
 

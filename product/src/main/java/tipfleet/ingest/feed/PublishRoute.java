@@ -5,14 +5,10 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.Placement;
-import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
@@ -21,10 +17,6 @@ import tipfleet.storage.blockjson.MalformedBlockException;
 
 /** {@code POST /v1/blocks}. */
 final class PublishRoute implements ApiServer.Handler {
-    /** A branch's posts may overlap. So a block waits up to this long for an unknown parent, while another post may bring it. */
-    private static final Duration PARENT_WAIT = Duration.ofSeconds(3);
-
-    private final AtomicInteger postsUnderWay = new AtomicInteger();
     private final BodyBudget budget;
     private final PostReader reader;
     private final Intake intake;
@@ -76,28 +68,11 @@ final class PublishRoute implements ApiServer.Handler {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         long declaredBytes = length == null ? 0 : Long.parseLong(length);
-        postsUnderWay.incrementAndGet();
         try (InputStream body = budget.admit(call.body(), declaredBytes, form.weight)) {
-            List<PostReader.Posted> line = reader.read(form, body, declaredBytes);
-            if (postsUnderWay.get() > 1) {
-                awaitParent(line.getFirst().block());
-            }
-            return intake.accept(line, placement);
+            return intake.accept(reader.read(form, body, declaredBytes), placement);
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));
-        } finally {
-            postsUnderWay.decrementAndGet();
         }
-    }
-
-    private void awaitParent(Block block) throws InterruptedException {
-        registrar.await(PARENT_WAIT, chain -> {
-            boolean mayCome = postsUnderWay.get() > 1
-                    && chain.known(block.parent()) == null
-                    && chain.known(block.hash()) == null
-                    && block.height() - 1 > ChainViews.finalHeight(chain);
-            return mayCome ? null : chain;
-        });
     }
 
     private Receipt awaitTip(Receipt accepted) throws InterruptedException {

@@ -81,14 +81,8 @@ public final class FeedClient {
             }
         }
         BranchPoster poster = new BranchPoster(last);
-        try (var middle =
-                new OverlappedPosts(branch.size(), _ -> {}, i -> publish(branch.get(i), last.forAncestors()))) {
-            for (int i = 0; i < branch.size() - 1; i++) {
-                Block block = branch.get(i);
-                if (!middle.stage(i)) {
-                    poster.add(placement -> publish(block, placement));
-                }
-            }
+        for (Block block : branch.subList(0, branch.size() - 1)) {
+            poster.add(placement -> publish(block, placement));
         }
         return poster.finish(placement -> publish(branch.getLast(), placement));
     }

@@ -1,8 +1,8 @@
 package tipfleet.storage.relay;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;

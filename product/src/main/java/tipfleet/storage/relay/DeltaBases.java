@@ -33,7 +33,8 @@ final class DeltaBases {
         Path path = files.find(block).orElseThrow(() -> new NoSuchFileException("block " + block));
         try (FileChannel file = FileChannel.open(path)) {
             Arena arena = Arena.ofConfined();
-            bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena).asByteBuffer();
+            bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena)
+                    .asByteBuffer();
             mapped.put(block, bytes);
             later.accept(() -> {
                 mapped.remove(block);

@@ -1,17 +1,13 @@
 package tipfleet.storage.relay;
 
-import java.nio.BufferUnderflowException;
 import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.BufferOverflowException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -3,9 +3,6 @@ package tipfleet.storage.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.storage.blockfile.ChunkDigests.CHUNK_BYTES;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
