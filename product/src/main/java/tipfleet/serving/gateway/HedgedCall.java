@@ -149,11 +149,7 @@ final class HedgedCall implements ProofQueue.Waiter {
             return;
         }
         boolean extra = lacksTime();
-        ReplicaLink link = choose(nowNanos, !extra && !mayRepeat, other -> !hasAsked(other));
-        if (link == null && mayRepeat) {
-            // A sweep has many calls to place, and must not give them all to the first replica that has room again.
-            link = choose(nowNanos, !extra, other -> !isAt(other) && other.outstanding() < ReplicaLink.FEW_CALLS);
-        }
+        ReplicaLink link = extra && !forwarder.hedging.hasCredit() ? null : chooseForRetry(nowNanos, extra, mayRepeat);
         if (link == null || (extra && !forwarder.hedging.tryHedge())) {
             awaitReplica(nowNanos);
             return;
@@ -162,6 +158,14 @@ final class HedgedCall implements ProofQueue.Waiter {
             forwarder.metrics.retries.inc();
         }
         ask(link, nowNanos);
+    }
+
+    /** A sweep has many calls to place, and must not give them all to the first replica that has room again. */
+    private @Nullable ReplicaLink chooseForRetry(long nowNanos, boolean extra, boolean inSweep) {
+        ReplicaLink fresh = choose(nowNanos, !extra && !inSweep, link -> !hasAsked(link));
+        return fresh != null || !inSweep
+                ? fresh
+                : choose(nowNanos, true, link -> !isAt(link) && link.hasRoom() && !(extra && link.isResting(nowNanos)));
     }
 
     private void awaitReplica(long nowNanos) {

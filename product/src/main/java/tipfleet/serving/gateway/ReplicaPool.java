@@ -154,7 +154,7 @@ final class ReplicaPool implements AutoCloseable {
             }
         }
         serving = alive;
-        boolean full = alive > 0 && open.stream().allMatch(link -> link.outstanding() >= ReplicaLink.FEW_CALLS);
+        boolean full = alive > 0 && open.stream().noneMatch(ReplicaLink::hasRoom);
         fullSinceNanos = full ? Math.min(fullSinceNanos, nowNanos) : Timing.NEVER;
         if (alive > 0) {
             set.sawServing(nowNanos);

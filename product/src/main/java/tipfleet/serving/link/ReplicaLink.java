@@ -39,10 +39,10 @@ public final class ReplicaLink implements AutoCloseable {
     public static final long DEAD_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     /** A replica that is this far behind gets no calls, so that an overload is refused here and queues nowhere. */
-    public static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A replica that keeps up has far fewer calls outstanding than this, and one that has a hung disk soon has more. */
-    public static final int FEW_CALLS = 128;
+    private static final int FEW_CALLS = 128;
 
     private static final int MAX_OUTSTANDING = 4096;
 
@@ -158,9 +158,17 @@ public final class ReplicaLink implements AutoCloseable {
     /** Whether a call would be begun within about {@code lateNanos}. */
     public boolean keepsUp(long nowNanos, long lateNanos) {
         return Math.max(silenceNanos(nowNanos), backlog.nanos(nowNanos)) < lateNanos
-                && outstanding() < FEW_CALLS
+                && hasRoom()
                 && status.ticks() <= PacketRate.MAX_TICKS
-                && nowNanos - restingNanos >= REST_NANOS;
+                && !isResting(nowNanos);
+    }
+
+    public boolean hasRoom() {
+        return outstanding() < FEW_CALLS;
+    }
+
+    public boolean isResting(long nowNanos) {
+        return nowNanos - restingNanos < REST_NANOS;
     }
 
     /** The replica has refused a cheap call for lack of time. */
