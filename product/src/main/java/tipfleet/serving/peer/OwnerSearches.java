@@ -152,7 +152,8 @@ public final class OwnerSearches implements PeerSearch, AutoCloseable {
                 if (link != null && link.ask(from.rest(search), System.nanoTime(), found -> answered(from, found))) {
                     calls.increment();
                     pending++;
-                    after(HEDGE_NANOS, this::slow);
+                    // A handshake outlasts the hedge's delay. When many owners die, hedges would triple the new links.
+                    after(link.isOpen() ? HEDGE_NANOS : FAIL_OVER_NANOS, link.isOpen() ? this::slow : this::silent);
                     return;
                 }
             }

@@ -42,6 +42,10 @@ final class SearchLink implements AutoCloseable {
         return endpoint;
     }
 
+    boolean isOpen() {
+        return open != null;
+    }
+
     /** For how long the oldest search has gone unanswered. */
     long backlogNanos(long nowNanos) {
         return unanswered.isEmpty() ? 0 : nowNanos - unanswered.getFirst().askedNanos();

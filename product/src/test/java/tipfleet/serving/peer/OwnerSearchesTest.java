@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +76,26 @@ class OwnerSearchesTest {
         start("second", search -> downTo(0, search));
 
         assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
+    }
+
+    @Test
+    void aLinkThatIsStillOpeningIsGivenLongerThanAHedge() throws IOException {
+        ServerSocket neverAnswers = open.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+        endpoints.put("first", new Endpoint("127.0.0.1", neverAnswers.getLocalPort()));
+        start("second", search -> downTo(0, search));
+        searches.ask(List.of("second"), SEARCH).join();
+        long startNanos = System.nanoTime();
+
+        assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void deadOwnersDoNotCountAmongTheFewThatAreAsked() {
+        start("second", search -> downTo(0, search));
+
+        assertThat(searches.ask(List.of("a", "b", "c", "d", "second"), SEARCH).join())
+                .isEqualTo(downTo(0, SEARCH));
     }
 
     @Test
