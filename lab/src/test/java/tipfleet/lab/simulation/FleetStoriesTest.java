@@ -131,7 +131,7 @@ class FleetStoriesTest {
 
         world.publish(50);
 
-        assertThat(replica(0).benchings()).isEqualTo(2);
+        assertThat(replica(0).benchings()).isEqualTo(5);
     }
 
     @Test

@@ -3,7 +3,7 @@ package tipfleet.protocol.leader;
 import tipfleet.protocol.Timing;
 
 /**
- * Tells a sick machine from a busy one. A benched replica returns as soon as it has caught up, unless it was late with two
+ * Tells a sick machine from a busy one. A benched replica returns as soon as it has caught up, unless it was late with five
  * blocks in a row. Then it must first be on time with one. The bench has taken its queries away, so one that was only busy
  * passes at once, and a sick one stays out and costs the tip no more graces.
  */
@@ -11,13 +11,16 @@ final class Probation {
     /** One block of a ledger that makes one every 2 s. A quieter ledger leaves a replica time enough. */
     private static final long ONE_BLOCK = 3 * Timing.SECOND;
 
-    private boolean lateTwice;
+    /** Healthy machines are often late two or three times running, after a fork or a stall. */
+    private static final int TOO_MANY_IN_A_ROW = 5;
+
+    private int benchingsInARow;
     private long lateAt = Timing.LONG_AGO;
     private long returnedAt = Timing.LONG_AGO;
     private long lacksTipSince = Timing.NEVER;
 
     void benched(long now) {
-        lateTwice = now - returnedAt <= ONE_BLOCK;
+        benchingsInARow = now - returnedAt <= ONE_BLOCK ? benchingsInARow + 1 : 1;
         lateAt = now;
         lacksTipSince = Timing.NEVER;
     }
@@ -31,7 +34,7 @@ final class Probation {
     }
 
     boolean isOver(long now) {
-        return !lateTwice || now - lateAt >= ONE_BLOCK;
+        return benchingsInARow < TOO_MANY_IN_A_ROW || now - lateAt >= ONE_BLOCK;
     }
 
     void returned(long now) {
