@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.coordinator.node.CoordinatorNode;
 import tipfleet.coordinator.node.CoordinatorSettings;
+import tipfleet.coordinator.node.FleetFounding;
 import tipfleet.protocol.leader.Policy;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.FleetId;

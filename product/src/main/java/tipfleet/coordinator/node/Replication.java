@@ -6,8 +6,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.Group;
 import tipfleet.coordinator.raft.LogListener;
+import tipfleet.coordinator.raft.LogStateMachine;
 import tipfleet.coordinator.raft.RaftMember;
-import tipfleet.coordinator.raft.Reach;
 import tipfleet.coordinator.raft.ReplicaChain;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.chain.Chain;
@@ -25,33 +25,14 @@ import tipfleet.protocol.poll.TipId;
  * wait for the coordinator's thread, or stall it.
  */
 public final class Replication {
-    /** Called on the log's thread unless stated, so no method may block. {@link LogListener} has the promises. */
-    public interface Listener {
+    /** Also hears of each change to the state, on the log's thread. */
+    public interface Listener extends LogListener {
         void committed(Command command, Outcome outcome);
 
         void restore(ReplicatedState.Snapshot snapshot);
 
         /** {@link Replication#pollAnswer} has changed. */
         void pollAnswerChanged();
-
-        void elected(long term);
-
-        void deposed();
-
-        /** Called on any thread. */
-        void confirmed(long term, long round);
-
-        void recordWritten(long term, long number);
-
-        void askForChains(long term, long version);
-
-        /** Called on any thread. */
-        Reach reach();
-
-        /** A later process has this node's name, so this one must end. */
-        void replaced();
-
-        void failed(Throwable cause);
     }
 
     private final Listener listener;
@@ -60,7 +41,7 @@ public final class Replication {
 
     public Replication(Group group, RaftMember.Host host, Listener listener) throws IOException {
         this.listener = listener;
-        this.member = new RaftMember(group, host, new Applier(), new StateEncoding());
+        this.member = new RaftMember(group, host, new Applier(), listener, new StateEncoding());
     }
 
     public RaftMember member() {
@@ -92,7 +73,7 @@ public final class Replication {
         return pollAnswer;
     }
 
-    private final class Applier implements LogListener {
+    private final class Applier implements LogStateMachine {
         private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
         private @Nullable Integer caughtUpIn;
         private StartNumbers startNumbers = StartNumbers.NONE;
@@ -134,46 +115,6 @@ public final class Replication {
         public void startNumbersChanged(StartNumbers numbers) {
             startNumbers = numbers;
             updatePollAnswer();
-        }
-
-        @Override
-        public void elected(long term) {
-            listener.elected(term);
-        }
-
-        @Override
-        public void deposed() {
-            listener.deposed();
-        }
-
-        @Override
-        public void confirmed(long term, long round) {
-            listener.confirmed(term, round);
-        }
-
-        @Override
-        public void recordWritten(long term, long number) {
-            listener.recordWritten(term, number);
-        }
-
-        @Override
-        public void askForChains(long term, long version) {
-            listener.askForChains(term, version);
-        }
-
-        @Override
-        public Reach reach() {
-            return listener.reach();
-        }
-
-        @Override
-        public void replaced() {
-            listener.replaced();
-        }
-
-        @Override
-        public void failed(Throwable cause) {
-            listener.failed(cause);
         }
 
         private void updatePollAnswer() {

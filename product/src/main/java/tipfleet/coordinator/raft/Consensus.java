@@ -38,6 +38,7 @@ final class Consensus implements Transport, StateMachine {
     private final Generation generation;
     private final DurableLog log;
     private final PeerSender sender;
+    private final LogStateMachine machine;
     private final LogListener listener;
     private final RecoveryArchive archive;
     private final MicroRaftModels models;
@@ -68,6 +69,7 @@ final class Consensus implements Transport, StateMachine {
         this.generation = generation;
         this.log = log;
         this.sender = member.sender();
+        this.machine = member.machine();
         this.listener = member.listener();
         this.archive = member.host().archive();
         this.thread = member.host().logThread();
@@ -103,7 +105,7 @@ final class Consensus implements Transport, StateMachine {
     void stop() {
         time.stop();
         depose();
-        listener.stopped();
+        machine.stopped();
     }
 
     /** Safe for any thread. */
@@ -209,7 +211,7 @@ final class Consensus implements Transport, StateMachine {
             return commitIndex;
         }
         try {
-            ((Batch) operation).commands().forEach(listener::apply);
+            ((Batch) operation).commands().forEach(machine::apply);
             appliedUpTo(commitIndex);
             if (operation == termOpener && leads(term())) {
                 lead();
@@ -223,7 +225,7 @@ final class Consensus implements Transport, StateMachine {
 
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunks) {
-        chunks.accept(listener.snapshot());
+        chunks.accept(machine.snapshot());
     }
 
     @Override
@@ -232,7 +234,7 @@ final class Consensus implements Transport, StateMachine {
             return;
         }
         try {
-            listener.restore((Bytes) chunks.getFirst());
+            machine.restore((Bytes) chunks.getFirst());
             appliedUpTo(commitIndex);
         } catch (RuntimeException e) {
             listener.failed(e);
@@ -243,7 +245,7 @@ final class Consensus implements Transport, StateMachine {
         applied = log.at(index);
         if (awaited != null && !awaited.isAfter(applied)) {
             awaited = null;
-            listener.caughtUp(generation.number());
+            machine.caughtUp(generation.number());
         }
     }
 
@@ -256,7 +258,7 @@ final class Consensus implements Transport, StateMachine {
 
     private Checkpoint committed() {
         return new Checkpoint(
-                new LogPosition(generation.number(), applied.term(), applied.index()), listener.snapshot());
+                new LogPosition(generation.number(), applied.term(), applied.index()), machine.snapshot());
     }
 
     private void depose() {

@@ -4,6 +4,7 @@ package tipfleet.coordinator.raft;
 record MemberContext(
         Group group,
         RaftMember.Host host,
+        LogStateMachine machine,
         LogListener listener,
         StateFunctions states,
         StartNumberTable numbers,

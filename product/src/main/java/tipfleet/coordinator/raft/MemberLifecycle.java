@@ -153,7 +153,7 @@ final class MemberLifecycle {
         log.storeStartNumbers(known);
         if (!known.equals(announcedNumbers)) {
             announcedNumbers = known;
-            member.listener().startNumbersChanged(known);
+            member.machine().startNumbersChanged(known);
         }
     }
 

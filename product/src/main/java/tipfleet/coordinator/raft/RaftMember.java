@@ -73,7 +73,8 @@ public final class RaftMember {
     }
 
     /** @throws ReplacedException if the file's last process was replaced by another */
-    public RaftMember(Group group, Host host, LogListener listener, StateFunctions states) throws IOException {
+    public RaftMember(Group group, Host host, LogStateMachine machine, LogListener listener, StateFunctions states)
+            throws IOException {
         this.group = group;
         this.host = host;
         this.numbers = new StartNumberTable(group, host.calendar(), host.random());
@@ -81,7 +82,7 @@ public final class RaftMember {
                 new PeerSender(group, host.network(), numbers, host.random().nextLong());
         this.roundTrips = new RoundTrips(group);
         this.lifecycle = new MemberLifecycle(
-                new MemberContext(group, host, listener, states, numbers, sender, peers, roundTrips));
+                new MemberContext(group, host, machine, listener, states, numbers, sender, peers, roundTrips));
     }
 
     public void start() {

@@ -14,7 +14,7 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
 
 /** The user of one member. Its state is the last command applied, and it checks what the listener promises. */
-final class CheckingListener implements LogListener, StateFunctions {
+final class CheckingListener implements LogStateMachine, LogListener, StateFunctions {
     /** {@code recorded} was in the archive when the command was proposed. */
     private record Proposal(long command, long recorded) {}
 

@@ -114,7 +114,7 @@ final class SimulatedMachine {
                     new Random(cluster.random.nextLong()),
                     () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(timeline.now() + calendarOffsetNanos));
             try {
-                member = new RaftMember(group, host, client, client);
+                member = new RaftMember(group, host, client, client, client);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

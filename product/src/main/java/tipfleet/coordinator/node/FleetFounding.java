@@ -1,4 +1,4 @@
-package tipfleet.cli;
+package tipfleet.coordinator.node;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -30,7 +30,7 @@ public final class FleetFounding {
     }
 
     /** For a running node that has no id. A folder of 0.4.0 may draw it; an empty one may only read it. */
-    static void learnInBackground(FleetIdentity identity, Archive archive) {
+    public static void learnInBackground(FleetIdentity identity, Archive archive) {
         if (identity.isUpgrading()) {
             identity.findInBackground(Duration.ZERO, () -> archive.mark(FleetId.random(), TIMEOUT));
         } else {
