@@ -68,7 +68,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.jvm.options}</argLine>
+          <argLine>${test.jvm.options} -XX:+UseParallelGC</argLine>
           <forkCount>${test.forks}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <workingDirectory>${tipfleet.home}</workingDirectory>

@@ -41,6 +41,7 @@ class SimulationTest {
     }
 
     @Test
+    @Tag("long")
     void theLeadersWaitsDoNotAddUpWhenForksBurstAndImportsAreSlow() {
         for (LongFunction<Optional<String>> trial : List.of(new ForkTrial(), new ForkTrial.Late())) {
             assertThat(LongStream.range(0, 500).parallel().mapToObj(trial).flatMap(Optional::stream))
@@ -59,11 +60,13 @@ class SimulationTest {
     }
 
     @Test
+    @Tag("long")
     void noRestoreFromABackupMovesTheTipBack() {
         assertThat(new RestoreTrial().failures(1_000)).isEmpty();
     }
 
     @Test
+    @Tag("long")
     void norDoesOneThatTakesTheFeedBackToo() {
         assertThat(new QuorumTrial().failures(1_000)).isEmpty();
     }

@@ -3,12 +3,14 @@ package tipfleet.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that are slow without being cut. All times are simulated. */
+@Tag("long")
 class SlowLinksTest {
     private static final int SEEDS = 20;
 

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
@@ -57,6 +58,7 @@ class BlockStoreTest {
     }
 
     @Test
+    @Tag("long")
     void readersSeeTheModelWhileBlocksSettleUnderThem() throws Exception {
         List<Block> chain = new ArrayList<>(List.of(first));
         while (chain.size() < 120) {

@@ -327,6 +327,7 @@ class SharedHistoryTest {
     }
 
     @Test
+    @Tag("long")
     void anOwnerThatIsBehindAndAnswersAsIfItHadEverythingIsCaught() {
         assertCaught(
                 new Edit(
@@ -348,6 +349,7 @@ class SharedHistoryTest {
     }
 
     @Test
+    @Tag("long")
     void aTimeOutThatIsReadAsNotFoundIsCaught() {
         assertCaught(new Edit(
                 "storage.history.RemoteSearch",

@@ -35,6 +35,7 @@ import tipfleet.testing.Mutant;
 import tipfleet.testing.Mutant.Edit;
 
 /** The store against {@link ListLedger}, over random fork trees, sealing, restarts and power cuts at any step of a write. */
+@Tag("long")
 class StoreModelTest {
     private static final int STEPS = 110;
 
@@ -44,7 +45,6 @@ class StoreModelTest {
     }
 
     @Example
-    @Tag("long")
     void readingRunsThatAreNewerThanTheSnapshotIsCaught() {
         assertCaught(new Edit(
                 "storage.store.ChainSnapshot",
@@ -53,7 +53,6 @@ class StoreModelTest {
     }
 
     @Example
-    @Tag("long")
     void aBalanceFromAboveTheHeightThatWasAskedIsCaught() {
         assertCaught(new Edit("storage.store.SealedHistory", "state.height() > height", "false"));
     }
