@@ -23,33 +23,33 @@ final class ArchiveFetcher implements AutoCloseable {
     /** Peers go first, because the archive may be slow or away. It is also the pause between tries. */
     private static final Duration PATIENCE = Duration.ofSeconds(4);
 
-    /** While peers supply other blocks, this replica is merely slow, and a second download would slow it more. */
-    private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
-
     private static final int AT_ONCE = 4;
     /** That a new block has been pushed says nothing of whether peers have one that is further below it than this. */
     private static final int NEAR_HEIGHTS = 16;
 
-    private final BlockStore store;
-    private final Stalls stalls;
+    /** Stores the archive's copy of a block. */
+    interface Source {
+        void add(BlockInfo block) throws IOException, InterruptedException;
+    }
+
+    private final Source archive;
     private final Executor importer;
     private final ExecutorService threads =
             Executors.newCachedThreadPool(LowPriority.threads("unarchive", Priorities.IMPORT_NICE));
     private final Map<BlockInfo, Long> waitingSinceNanos = new HashMap<>();
     private final Set<BlockInfo> running = new HashSet<>();
-    private long suppliedNanos = System.nanoTime();
+    private long suppliedNanos;
     private boolean archiveSupplies;
 
     /** Tasks given to {@code importer} run on the owning thread, and a new plan follows them. */
-    ArchiveFetcher(BlockStore store, Stalls stalls, Executor importer) {
-        this.store = store;
-        this.stalls = stalls;
+    ArchiveFetcher(Source archive, Executor importer, long nowNanos) {
+        this.archive = archive;
+        suppliedNanos = nowNanos;
         this.importer = importer;
     }
 
     /** Takes the served blocks that are missing, in order of urgency. */
-    void want(List<BlockInfo> wanted) {
-        long now = System.nanoTime();
+    void want(List<BlockInfo> wanted, long now) {
         Set<BlockInfo> missing = new HashSet<>(wanted);
         List<BlockInfo> supplied = waitingSinceNanos.keySet().stream()
                 .filter(block -> !missing.contains(block) && !running.contains(block))
@@ -60,13 +60,13 @@ final class ArchiveFetcher implements AutoCloseable {
                         .anyMatch(block -> block.height() < wanted.getFirst().height() + NEAR_HEIGHTS)) {
             suppliedNanos = now;
         }
+        // While peers supply its neighbours, a block is merely queued, and a second download would slow this replica more.
         boolean peersAreSilent = now - suppliedNanos >= PATIENCE.toNanos();
         // Peers are asked from the other end. Racing them for the same blocks would keep them looking silent.
         for (BlockInfo block : wanted.reversed()) {
             long waited = now - waitingSinceNanos.computeIfAbsent(block, _ -> now);
-            boolean overdue = waited >= LONGEST_PATIENCE.toNanos()
-                    || (peersAreSilent && (archiveSupplies || waited >= PATIENCE.toNanos()));
-            if (overdue && running.size() < AT_ONCE && running.add(block)) {
+            boolean overdue = archiveSupplies || waited >= PATIENCE.toNanos();
+            if (peersAreSilent && overdue && running.size() < AT_ONCE && running.add(block)) {
                 threads.execute(() -> fetch(block));
             }
         }
@@ -79,16 +79,21 @@ final class ArchiveFetcher implements AutoCloseable {
     }
 
     private void fetch(BlockInfo block) {
-        try {
-            stalls.await();
-            store.addFromArchive(block);
-        } catch (IOException | InterruptedException e) {
-            LOG.debug("the archive did not supply block {}: {}", block, e.toString());
-        }
+        boolean added = tryAdd(block);
         importer.execute(() -> {
             running.remove(block);
-            archiveSupplies = store.has(block.hash());
+            archiveSupplies = added;
             waitingSinceNanos.remove(block);
         });
+    }
+
+    private boolean tryAdd(BlockInfo block) {
+        try {
+            archive.add(block);
+            return true;
+        } catch (IOException | InterruptedException e) {
+            LOG.debug("the archive did not supply block {}: {}", block, e.toString());
+            return false;
+        }
     }
 }

@@ -113,7 +113,10 @@ final class Importer implements AutoCloseable {
         this.onProgress = onProgress;
         fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
 
-        archiveFetcher = new ArchiveFetcher(store, stalls, this::thenPlan);
+        archiveFetcher = new ArchiveFetcher(block -> {
+            stalls.await();
+            store.addFromArchive(block);
+        }, this::thenPlan, System.nanoTime());
         peerLog = new PeerLog(
                 network,
                 this::thenPlan,
@@ -232,7 +235,7 @@ final class Importer implements AutoCloseable {
                 missing, block -> live.contains(block) && (block.height() >= oldHeight || !served.contains(block)));
         archiveFetcher.want(missing.stream()
                 .filter(block -> served.contains(block) || !live.contains(block))
-                .toList());
+                .toList(), System.nanoTime());
         store.upkeep().served(served);
     }
 

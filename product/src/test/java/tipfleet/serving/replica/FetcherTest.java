@@ -112,7 +112,7 @@ class FetcherTest {
         nowNanos += Fetcher.TURN.toNanos() + 1;
     }
 
-    private static BlockInfo block(long height) {
+    static BlockInfo block(long height) {
         BlockHeader header = new BlockHeader(height, new Hash(1, 0, 0, height), new Hash(2, 0, 0, height), 0, 0);
         return new BlockInfo(header, 1000, new Hash(height, 0, 0, 3));
     }
