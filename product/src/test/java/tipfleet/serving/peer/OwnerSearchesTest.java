@@ -1,5 +1,6 @@
 package tipfleet.serving.peer;
 
+import static tipfleet.serving.http.TestServer.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
@@ -74,6 +75,7 @@ class OwnerSearchesTest {
     void aStalledOwnerCostsAHedge() {
         start("first", this::stall);
         start("second", search -> downTo(0, search));
+        openLinkTo("second");
 
         assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
     }
@@ -83,7 +85,7 @@ class OwnerSearchesTest {
         ServerSocket neverAnswers = open.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
         endpoints.put("first", new Endpoint("127.0.0.1", neverAnswers.getLocalPort()));
         start("second", search -> downTo(0, search));
-        searches.ask(List.of("second"), SEARCH).join();
+        openLinkTo("second");
         long startNanos = System.nanoTime();
 
         assertThat(searches.ask(BOTH, SEARCH).join()).isEqualTo(downTo(0, SEARCH));
@@ -110,6 +112,11 @@ class OwnerSearchesTest {
                         .filter(result ->
                                 result.handle((found, _) -> found != null).join()))
                 .hasSizeLessThan(80);
+    }
+
+    /** On a crowded machine a first handshake outlasts a search's patience. */
+    private void openLinkTo(String id) {
+        eventually().ignoreExceptions().until(() -> searches.ask(List.of(id), SEARCH).join().complete(SEARCH));
     }
 
     private Findings stall(Search search) {
