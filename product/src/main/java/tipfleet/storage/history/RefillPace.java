@@ -6,33 +6,41 @@ import java.time.Duration;
  * Paces the downloads that restore a replica's share, so that they slow neither its queries nor the archive. Pure.
  *
  * <p>A change of the fleet starts them on most replicas in the same second. Each therefore spreads its backlog over the same
- * time, however small it is: when a tenth of 400 replicas is lost, the archive gives 0.5 GB/s for 40 s, and is not asked for
- * 20 GB at once.
+ * time: when a tenth of 400 replicas is lost with 20 GB, the archive is asked for about 1 GB a second, and not for all at once.
  */
 final class RefillPace {
     static final Duration SPREAD = Duration.ofSeconds(40);
-    static final long LEAST_BYTES_PER_SECOND = 2_000_000;
-    /** A part costs the archive as much as two searches of it do, and only its download ends them. */
-    static final long BYTES_PER_SECOND_WHILE_SEARCHED = 40_000_000;
 
     private static final int BATCHES_PER_SECOND = 5;
+
+    /** How much the next parts matter, with the rate at which they come however busy the machine is. */
+    enum Need {
+        FURTHER_COPY(2_000_000),
+        /** Searches of it take a hop meanwhile. The compiler leaves a new process no idle time for minutes. */
+        FIRST_COPY(10_000_000),
+        /** Queries are reading it in the archive, where two searches cost as much as its download. */
+        SEARCHED(40_000_000);
+
+        private final long leastBytesPerSecond;
+
+        Need(long leastBytesPerSecond) {
+            this.leastBytesPerSecond = leastBytesPerSecond;
+        }
+    }
 
     /** The most that was missing since nothing was. */
     private long backlogBytes;
 
-    private long bytesPerSecond = LEAST_BYTES_PER_SECOND;
+    private long bytesPerSecond = Need.FURTHER_COPY.leastBytesPerSecond;
 
     /**
      * @param missingBytes 0 if only spare copies are left to fetch
      * @param spareBytesPerSecond what this machine has the time to receive
-     * @param searched whether queries are reading the archive for want of the next parts
      */
-    void update(long missingBytes, long spareBytesPerSecond, boolean searched) {
+    void update(long missingBytes, long spareBytesPerSecond, Need need) {
         backlogBytes = missingBytes == 0 ? 0 : Math.max(backlogBytes, missingBytes);
         long wanted = backlogBytes == 0 ? Long.MAX_VALUE : backlogBytes / SPREAD.toSeconds();
-        bytesPerSecond = Math.max(
-                searched ? BYTES_PER_SECOND_WHILE_SEARCHED : LEAST_BYTES_PER_SECOND,
-                Math.min(wanted, spareBytesPerSecond));
+        bytesPerSecond = Math.max(need.leastBytesPerSecond, Math.min(wanted, spareBytesPerSecond));
     }
 
     /** How much to fetch between two rests. */

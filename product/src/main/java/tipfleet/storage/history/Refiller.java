@@ -1,5 +1,6 @@
 package tipfleet.storage.history;
 
+import tipfleet.storage.history.RefillPace.Need;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ final class Refiller {
     private @Nullable Basis basis;
     private Duties plannedFor = Duties.UNKNOWN;
     private volatile long missingBytes;
-    private volatile boolean urgent;
+    private volatile Need need = Need.FURTHER_COPY;
 
     Refiller(SealingJob.Tools tools, RunMerger merger, RefillPace pace) {
         this.pace = pace;
@@ -71,7 +72,7 @@ final class Refiller {
 
     /** Whether queries are reading the archive for want of the parts that are next. Any thread may ask. */
     boolean isUrgent() {
-        return urgent;
+        return need == Need.SEARCHED;
     }
 
     /** Whether parts that every replica keeps are next, or have not been planned for yet. */
@@ -97,8 +98,9 @@ final class Refiller {
             plannedFor = duties;
             plan(catalog);
         }
-        urgent = searched && !toDownload.isEmpty() && toDownload.getFirst().tier() <= Retention.FIRST_OWNER;
-        pace.update(toDownload.stream().mapToLong(Wanted::bytes).sum(), Headroom.spareBytesPerSecond(), urgent);
+        boolean firstCopy = !toDownload.isEmpty() && toDownload.getFirst().tier() <= Retention.FIRST_OWNER;
+        need = !firstCopy ? Need.FURTHER_COPY : searched ? Need.SEARCHED : Need.FIRST_COPY;
+        pace.update(toDownload.stream().mapToLong(Wanted::bytes).sum(), Headroom.spareBytesPerSecond(), need);
         List<Part> batch = nextBatch(duties);
         missingBytes = toDownload.stream().mapToLong(Wanted::bytes).sum();
         fetched.addAll(
