@@ -14,7 +14,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.LowPriority;
-import tipfleet.storage.store.BlockStore;
 
 /** Fetches from the archive the served blocks that no peer has supplied for a while. The importer's thread owns it. */
 final class ArchiveFetcher implements AutoCloseable {
@@ -60,7 +59,8 @@ final class ArchiveFetcher implements AutoCloseable {
                         .anyMatch(block -> block.height() < wanted.getFirst().height() + NEAR_HEIGHTS)) {
             suppliedNanos = now;
         }
-        // While peers supply its neighbours, a block is merely queued, and a second download would slow this replica more.
+        // While peers supply its neighbours, a block is merely queued, and a second download would slow this replica
+        // more.
         boolean peersAreSilent = now - suppliedNanos >= PATIENCE.toNanos();
         // Peers are asked from the other end. Racing them for the same blocks would keep them looking silent.
         for (BlockInfo block : wanted.reversed()) {

@@ -113,10 +113,13 @@ final class Importer implements AutoCloseable {
         this.onProgress = onProgress;
         fetcher = new Fetcher(store, relay, stalls, this::thenPlan, System::nanoTime);
 
-        archiveFetcher = new ArchiveFetcher(block -> {
-            stalls.await();
-            store.addFromArchive(block);
-        }, this::thenPlan, System.nanoTime());
+        archiveFetcher = new ArchiveFetcher(
+                block -> {
+                    stalls.await();
+                    store.addFromArchive(block);
+                },
+                this::thenPlan,
+                System.nanoTime());
         peerLog = new PeerLog(
                 network,
                 this::thenPlan,
@@ -233,9 +236,11 @@ final class Importer implements AutoCloseable {
         long oldHeight = tip == null ? Long.MIN_VALUE : tip.block().height() - URGENT_BELOW_TIP;
         fetcher.want(
                 missing, block -> live.contains(block) && (block.height() >= oldHeight || !served.contains(block)));
-        archiveFetcher.want(missing.stream()
-                .filter(block -> served.contains(block) || !live.contains(block))
-                .toList(), System.nanoTime());
+        archiveFetcher.want(
+                missing.stream()
+                        .filter(block -> served.contains(block) || !live.contains(block))
+                        .toList(),
+                System.nanoTime());
         store.upkeep().served(served);
     }
 

@@ -120,6 +120,11 @@ public final class Duties {
         return best;
     }
 
+    /** Whether no other replica keeps a key's entries longer than this one, given disks of one size. */
+    boolean keepsLongest(RunKind kind, long point) {
+        return !kind.isSharded() || !isShared() || ranks[kind.shard(Shards.slot(point))] == 0;
+    }
+
     /**
      * The other replicas that are likely to have a key's entries, best first. Where few owners are active, the list ends with
      * the replica that is next in line. It stands in for dead owners, and still has the data if a new owner displaced it.

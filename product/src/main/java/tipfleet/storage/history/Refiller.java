@@ -1,6 +1,5 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.history.RefillPace.Need;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.Headroom;
+import tipfleet.storage.history.RefillPace.Need;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;

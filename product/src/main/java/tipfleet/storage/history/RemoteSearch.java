@@ -53,14 +53,23 @@ final class RemoteSearch {
     private final ArchivedRuns archived;
     private final PeerSearch peers;
     private final BooleanSupplier repairing;
+    private final BooleanSupplier outgrown;
     private final Semaphore archiveTurns = new Semaphore(ARCHIVE_SEARCHES_AT_ONCE, true);
 
     /** Answers never change. This brings one to the query that is tried again, and spares a hot key's owner. */
     private final AtomicReferenceArray<@Nullable Result> recent = new AtomicReferenceArray<>(REMEMBERED);
 
     private volatile long archiveReadNanos = System.nanoTime() - LATELY_NANOS;
+    /** When peers last had nothing that this replica had found no room for. */
+    private volatile long fruitlessNanos = System.nanoTime() - LATELY_NANOS;
 
-    RemoteSearch(LocalRuns local, ArchivedRuns archived, PeerSearch peers, BooleanSupplier repairing) {
+    RemoteSearch(
+            LocalRuns local,
+            ArchivedRuns archived,
+            PeerSearch peers,
+            BooleanSupplier repairing,
+            BooleanSupplier outgrown) {
+        this.outgrown = outgrown;
         this.repairing = repairing;
         this.local = local;
         this.archived = archived;
@@ -89,12 +98,23 @@ final class RemoteSearch {
     }
 
     private Findings askOwners(Search search, Findings here, Duties duties) throws IOException {
+        // Once history has outgrown the fleet, asking peers in vain would cost as much as reading the archive does.
+        boolean doubtful = outgrown.getAsBoolean()
+                && duties.keepsLongest(search.kind(), search.key().point());
+        if (doubtful && System.nanoTime() - fruitlessNanos < LATELY_NANOS) {
+            return here;
+        }
         List<String> holders = duties.holders(search.kind(), search.key().point());
         if (holders.isEmpty()) {
             return here;
         }
-        CompletableFuture<Findings> answer =
-                peers.ask(holders, here.rest(search)).thenApply(more -> remember(search, here.followedBy(more)));
+        CompletableFuture<Findings> answer = peers.ask(holders, here.rest(search))
+                .thenApply(more -> {
+                    if (doubtful && more.unsearchedTop() == here.unsearchedTop()) {
+                        fruitlessNanos = System.nanoTime();
+                    }
+                    return remember(search, here.followedBy(more));
+                });
         if (!SlowReads.areAllowed()) {
             throw new NotCoveredException(answer);
         }

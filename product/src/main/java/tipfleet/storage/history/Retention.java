@@ -49,6 +49,7 @@ final class Retention {
     private volatile long lowestLimit = Long.MAX_VALUE;
 
     private long lowestNanos;
+    private volatile long outgrownUntilNanos;
 
     Retention(
             LocalRuns local,
@@ -58,6 +59,7 @@ final class Retention {
             Supplier<Duties> duties,
             HistoryTiming timing) {
         this.timing = timing;
+        outgrownUntilNanos = timing.clock().getAsLong();
         this.local = local;
         this.budget = budget;
         this.blocks = blocks;
@@ -109,6 +111,11 @@ final class Retention {
         return Math.min(lowestLimit, budget.cacheLimitBytes()) / 20 * 19;
     }
 
+    /** Whether it has lately evicted parts that no replica would keep longer. */
+    boolean isOutgrown() {
+        return timing.clock().getAsLong() - outgrownUntilNanos < 0;
+    }
+
     /** Evicts until the cache is within its limit. */
     synchronized void trim() throws IOException {
         local.deleteDamaged();
@@ -138,6 +145,10 @@ final class Retention {
             }
             if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
                 return;
+            }
+            if (next.tier() <= FIRST_OWNER) {
+                outgrownUntilNanos =
+                        now + PATIENCES_REMEMBERED * timing.patience().toNanos();
             }
             local.delete(next.held());
         }

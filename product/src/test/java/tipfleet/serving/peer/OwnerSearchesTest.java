@@ -1,7 +1,7 @@
 package tipfleet.serving.peer;
 
-import static tipfleet.serving.http.TestServer.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.http.TestServer.eventually;
 
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -116,7 +116,9 @@ class OwnerSearchesTest {
 
     /** On a crowded machine a first handshake outlasts a search's patience. */
     private void openLinkTo(String id) {
-        eventually().ignoreExceptions().until(() -> searches.ask(List.of(id), SEARCH).join().complete(SEARCH));
+        eventually()
+                .ignoreExceptions()
+                .until(() -> searches.ask(List.of(id), SEARCH).join().complete(SEARCH));
     }
 
     private Findings stall(Search search) {

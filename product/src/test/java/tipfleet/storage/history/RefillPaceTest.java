@@ -1,12 +1,12 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.history.RefillPace.Need;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.storage.history.RefillPace.Need;
 
 class RefillPaceTest {
     private static final long MB = 1_000_000;
