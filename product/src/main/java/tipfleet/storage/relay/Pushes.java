@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Headroom;
 import tipfleet.storage.blockfile.ChunkDigests;
 
 /**
@@ -29,6 +30,11 @@ final class Pushes {
 
     /** An announcement leaves the feed before the registration does, but has up to six hops to go. */
     private static final long ANNOUNCEMENT_GRACE_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** On a machine with no time to spare, a stripe that lags is mostly just late, and a second copy would make it later. */
+    private static final long SATURATED_PATIENCE_NANOS = Duration.ofMillis(450).toNanos();
+
+    private static final double SATURATED_IDLE_SHARE = 0.1;
 
     /** A post that was refused may be followed by another with the same block hash, so the digest counts too. */
     private record Seen(int chunk, Hash digest) {}
@@ -129,7 +135,8 @@ final class Pushes {
             return nowNanos - wantedSinceNanos > ANNOUNCEMENT_GRACE_NANOS ? Integer.MAX_VALUE : 0;
         }
         boolean silent = nowNanos - block.heardNanos > PushProgress.GRACE_NANOS;
-        return silent ? Integer.MAX_VALUE : block.announced.progress().overdueBelow(nowNanos);
+        long patienceNanos = Headroom.idleShare() < SATURATED_IDLE_SHARE ? SATURATED_PATIENCE_NANOS : 0;
+        return silent ? Integer.MAX_VALUE : block.announced.progress().overdueBelow(nowNanos - patienceNanos);
     }
 
     void close() {
