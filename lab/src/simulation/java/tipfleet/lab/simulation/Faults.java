@@ -170,7 +170,7 @@ final class Faults {
 
     Runnable leave(ReplicaHost replica) {
         say("stop", replica);
-        replica.run(() -> replica.session.leave(replica.clock()));
+        replica.run(replica::leave);
         return () -> kill(replica).run();
     }
 

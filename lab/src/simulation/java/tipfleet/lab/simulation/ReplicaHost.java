@@ -70,6 +70,11 @@ final class ReplicaHost extends Host implements SessionEffects {
         deathWatchers.add(watcher);
     }
 
+    void leave() {
+        front.poller.leave(clock());
+        session.leave(clock());
+    }
+
     /** A power cut. */
     @Override
     void kill() {

@@ -118,6 +118,11 @@ public final class TipPoller {
         tick(now);
     }
 
+    /** The front is about to stop. It gives up its lease, so that no tip waits for that to be counted out, and takes no other. */
+    public void leave(long now) {
+        recalled(Long.MAX_VALUE, now);
+    }
+
     public void addWitness(ClockWitness witness) {
         lease.add(witness);
     }

@@ -148,8 +148,16 @@ public final class TipPolls implements Witnesses, AutoCloseable {
         poller.witnessed(from, question, reading, MonotonicClock.nanos());
     }
 
+    /** See {@link TipPoller#leave}. Polls go on. */
+    public void leave() {
+        if (!loop.isShuttingDown()) {
+            loop.execute(Lifecycle.orCrash(() -> run(poller::leave)));
+        }
+    }
+
     @Override
     public void close() {
+        leave();
         dialers.close();
     }
 
