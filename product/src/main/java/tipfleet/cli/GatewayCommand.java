@@ -112,7 +112,7 @@ final class GatewayCommand implements Callable<Integer> {
         Network network = network();
         Lifecycle.run(() -> {
             Resources open = new Resources();
-            EventLoopGroup group = Transport.batchingLoops("gateway", loops);
+            EventLoopGroup group = Transport.eventLoops("gateway", loops);
             open.add(() -> Transport.stop(group));
             TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
             Upstream node = upstream == null ? null : open.add(new Upstream(upstream));

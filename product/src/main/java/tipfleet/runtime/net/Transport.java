@@ -2,7 +2,6 @@ package tipfleet.runtime.net;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.util.concurrent.locks.LockSupport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -61,15 +60,7 @@ public final class Transport {
 
     /** Loops that share out new channels as {@code chooser} says, and not in turn. */
     public static EventLoopGroup eventLoops(String name, int threads, EventExecutorChooserFactory chooser) {
-        return eventLoops(daemons(name), threads, chooser);
-    }
-
-    /** Loops that trade up to half a millisecond for fewer wake-ups when they are busy: see {@link WakeLimiter}. */
-    public static EventLoopGroup batchingLoops(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(
-                threads,
-                new ThreadPerTaskExecutor(daemons(name)),
-                EpollIoHandler.newFactory(0, () -> new WakeLimiter(System::nanoTime, LockSupport::parkNanos)));
+        return eventLoops(Thread.ofPlatform().daemon().name(name + "-", 0).factory(), threads, chooser);
     }
 
     /** Loops that yield the core to other threads: see {@link LowPriority}. */
@@ -80,10 +71,6 @@ public final class Transport {
     private static EventLoopGroup eventLoops(ThreadFactory factory, int threads, EventExecutorChooserFactory chooser) {
         return new MultiThreadIoEventLoopGroup(
                 threads, new ThreadPerTaskExecutor(factory), chooser, EpollIoHandler.newFactory());
-    }
-
-    private static ThreadFactory daemons(String name) {
-        return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
     }
 
     /** Stops the loops without Netty's two-second quiet period. */
