@@ -45,6 +45,12 @@ final class GatewayLink extends LinkFrames.Reader {
     /** A gateway pings every second. */
     private static final long SILENCE_SECONDS = 10;
 
+    /**
+     * Answers from other threads come one by one. While packets are scarce they gather for up to this long, or else a replica
+     * that reads from disk would send a packet for each.
+     */
+    private static final int GATHERING_TICKS = 2;
+
     private static final int FIRST_BUFFER_BYTES = 2048;
 
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
@@ -237,6 +243,10 @@ final class GatewayLink extends LinkFrames.Reader {
         LinkFrames.end(out(), start);
         if (out().readableBytes() >= Recipient.PIECE_BYTES) {
             write();
+        } else if (!flushDue && ticks > 0 && !channel.eventLoop().isShuttingDown()) {
+            flushDue = true;
+            channel.eventLoop()
+                    .schedule(flush, Math.min(ticks, GATHERING_TICKS) * LinkPacer.TICK_NANOS, TimeUnit.NANOSECONDS);
         } else if (!flushDue) {
             flushDue = Loops.offer(channel.eventLoop(), flush);
         }
