@@ -201,7 +201,7 @@ final class HedgedCall implements ProofQueue.Waiter {
         attempts.add(attempt);
         attempt.id = link.send(Objects.requireNonNull(tip), call, attempt);
         if (attempt.id == ReplicaLink.NOT_SENT) {
-            attempt.over = true;
+            attempt.finish();
             forwarder.watch(this);
         } else {
             forwarder.sent(attempt);
@@ -291,6 +291,7 @@ final class HedgedCall implements ProofQueue.Waiter {
         private int id;
         private boolean costly;
         private boolean over;
+        private boolean countedLate;
 
         Attempt(ReplicaLink link, long sentNanos) {
             this.link = link;
@@ -325,6 +326,7 @@ final class HedgedCall implements ProofQueue.Waiter {
 
         void turnedLate(long nowNanos) {
             if (!over) {
+                countAsLate(!costly && !call.isRpc());
                 forwarder.watch(HedgedCall.this);
                 advance(nowNanos, false);
             }
@@ -333,12 +335,13 @@ final class HedgedCall implements ProofQueue.Waiter {
         @Override
         public void turnedCostly() {
             costly = true;
+            countAsLate(false);
             attempts.stream().filter(other -> !other.equals(this)).forEach(Attempt::cancel);
         }
 
         @Override
         public void answered(boolean named, Answer given) {
-            over = true;
+            finish();
             forwarder.hedging.answered(System.nanoTime() - sentNanos);
             attempts.forEach(Attempt::cancel);
             forwarder.remember(Objects.requireNonNull(tip), call, given);
@@ -355,7 +358,7 @@ final class HedgedCall implements ProofQueue.Waiter {
                 // A broken link tells all of its calls, and an earlier one may have ended this.
                 return;
             }
-            over = true;
+            finish();
             lastRefusal = refused;
             long nowNanos = System.nanoTime();
             if (refused.equals(Refusals.GATEWAY_FULL)) {
@@ -372,9 +375,19 @@ final class HedgedCall implements ProofQueue.Waiter {
             }
         }
 
+        private void finish() {
+            over = true;
+            countAsLate(false);
+        }
+
+        private void countAsLate(boolean late) {
+            link.countLate(Boolean.compare(late, countedLate));
+            countedLate = late;
+        }
+
         private void cancel() {
             if (!over) {
-                over = true;
+                finish();
                 link.cancel(id);
             }
         }

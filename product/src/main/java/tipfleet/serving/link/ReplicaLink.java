@@ -44,6 +44,9 @@ public final class ReplicaLink implements AutoCloseable {
     /** A replica that keeps up has far fewer calls outstanding than this, and one that has a hung disk soon has more. */
     private static final int FEW_CALLS = 128;
 
+    /** One slow call says nothing about its replica, but this many late ones show a queue that a ping would pass. */
+    private static final int MANY_LATE_CALLS = 8;
+
     private static final int MAX_OUTSTANDING = 4096;
 
     /** After it has refused for lack of time, a replica is asked only for want of a better one, for this long. */
@@ -88,6 +91,7 @@ public final class ReplicaLink implements AutoCloseable {
     private boolean flushDue;
     private boolean pinging;
     private int pingedId;
+    private int lateCalls;
     private boolean owesReply;
     private long flushedNanos;
 
@@ -159,6 +163,7 @@ public final class ReplicaLink implements AutoCloseable {
     public boolean keepsUp(long nowNanos, long lateNanos) {
         return Math.max(silenceNanos(nowNanos), backlog.nanos(nowNanos)) < lateNanos
                 && hasRoom()
+                && lateCalls < MANY_LATE_CALLS
                 && status.ticks() <= PacketRate.MAX_TICKS
                 && !isResting(nowNanos);
     }
@@ -215,6 +220,11 @@ public final class ReplicaLink implements AutoCloseable {
         if (callers.remove(id) != null && cancelled.add(id) && cancelled.size() == 1) {
             cancelledNanos = System.nanoTime();
         }
+    }
+
+    /** Counts the cheap calls that are late here: 1 as one turns late, and -1 as it ends. */
+    public void countLate(int change) {
+        lateCalls += change;
     }
 
     /** Makes the replica show whether it is alive, if it has not just done so. A call is late there. */
