@@ -11,7 +11,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | Entry | Outcome |
 | --- | --- |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
-| [Polls](polls.md) | Every read proves its tip by polling the coordinator nodes, so no clock can cause an older answer. |
+| [Polls](polls.md) | Every read proves its tip by polling the coordinator nodes, so no clock can cause an older answer. Polls are now the fallback of [tip leases](leases.md). |
+| [Tip leases](leases.md) | A front holds a short lease, and checks its clock against a replica's, so the usual read leaves the coordinator alone. |
 | [Stragglers](stragglers.md) | The slowest 5% of replicas are benched after a short grace. Its fixed 200 ms is **replaced** by [a grace that follows the fleet](tip-lag-at-the-leader.md). |
 | [The leader's share of tip lag](tip-lag-at-the-leader.md) | Choosing a tip while the last replicas finish hides the archive's write. |
 | [Whole branches](whole-branches.md) | Staged blocks join the tree in one event, so the tip crosses a fork in one step. |
