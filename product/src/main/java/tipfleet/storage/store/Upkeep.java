@@ -98,8 +98,10 @@ public final class Upkeep {
             }
             step = step == TaskStep.IDLE ? cache.refill(history.roomForBlocks(budget.cachedBytes())) : step;
             Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
-            LockSupport.parkNanos(history.restAfter(counters.downloadedBytes.sum() - downloadedBefore, took)
-                    .toNanos());
+            if (!archiver.isWarming()) {
+                LockSupport.parkNanos(history.restAfter(counters.downloadedBytes.sum() - downloadedBefore, took)
+                        .toNanos());
+            }
             return step;
         } catch (IOException e) {
             archiver.warmed(sealedCount);
