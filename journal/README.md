@@ -47,6 +47,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The archive](archive.md) | One small object store, behind a marker that turns "empty" into "away", and a random id for each fleet. |
 | [Sharing history](sharing-history.md) | Owners cut history into sorted runs and a catalog seals them, so a replica's disk is a bounded cache. |
 | [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |
+| [Many replicas leaving and coming](churn.md) | Ownerless shards had filled the archive, and replicas that returned fetched blocks twice. Cells, stand-ins and paced repair ended the collapse. |
 | [The second block file](block-file-2.md) | A full block went from 24.54 to 19.65 MB and gained transfers, at about the same cost. |
 | [The first block file](block-file-and-store.md) | The feed indexes a block once, and every read checks its bytes. Its layout is **replaced** by [the second](block-file-2.md), and its base by [runs](sharing-history.md). |
 | [The settled log](settled-log.md) | The coordinator numbers final blocks, and replicas keep the list. Rebuilding by replay is **replaced** by [starting from the archive](sharing-history.md). |
@@ -61,7 +62,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Serving on one core](one-core-serving.md) | Direct JSON, a cache of pages and a tamed compiler took a request from 54 to 28 µs. |
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
 | [Where waits come from](where-waits-come-from.md) | A block that arrives too fast stops every small replica at once, which no hedge hides. A slower push halved the p99. |
-| [Starting on one core](starting-on-one-core.md) | A replica warms up on a built-in ledger while it catches up, and an ahead-of-time cache shortens its start. |
+| [Starting on one core](starting-on-one-core.md) | A replica warms up on a built-in ledger while it catches up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
+| [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. |
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
 | [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. Nothing was changed. |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
