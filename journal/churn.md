@@ -1,6 +1,6 @@
 # Many replicas leaving and coming
 
-Outcome: OUTCOME
+Outcome: on 40 real machines with seven copies, killing 60% for 20 s no longer fails a request.
 
 ## The problem
 
@@ -72,4 +72,3 @@ ownership in the log. Having no grace is simpler, but makes 60% of the listed ow
 The gateway changed in the same hour: [shares, a slow start, budgeted retries, and longer pauses for a full core](gateway-shares.md). The runs do not
 tell those apart from these.
 
-RESULTS
