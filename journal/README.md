@@ -14,6 +14,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Polls](polls.md) | Every read proves its tip by polling the coordinator nodes, so no clock can cause an older answer. Polls are now the fallback of [tip leases](leases.md). |
 | [Tip leases](leases.md) | A front holds a short lease, and checks its clock against a replica's, so the usual read leaves the coordinator alone. |
 | [Stragglers](stragglers.md) | The slowest 5% of replicas are benched after a short grace. Its fixed 200 ms is **replaced** by [a grace that follows the fleet](tip-lag-at-the-leader.md). |
+| [Benching less](benching-less.md) | Long probations kept over 1% of the fleet out and bought no lag. A late replica now returns as soon as it has caught up. |
 | [The leader's share of tip lag](tip-lag-at-the-leader.md) | Choosing a tip while the last replicas finish hides the archive's write. |
 | [Whole branches](whole-branches.md) | Staged blocks join the tree in one event, so the tip crosses a fork in one step. |
 | [Leased reads](leased-reads.md) | Of four ways to move the tip under read leases, a scheduled handover won. **Replaced** by [polls](polls.md). |
@@ -37,6 +38,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | --- | --- |
 | [The feed](feed.md) | Any number of feeds take posts, keep no state but their files, and wait for neither a replica nor the archive. |
 | [Pushing blocks](pushing-blocks.md) | New blocks go down four striped trees at one pace, and a fork's repeated payments go as references. |
+| [Pushing while posting](pushing-while-posting.md) | A block spreads from its first bytes, which cuts tip lag by a third and pays for a slower pace. Overlapping a fork's posts lost. |
 | [Spreading blocks](spreading-blocks.md) | A pull mesh beat trees in a simulator. It now only repairs, and is otherwise **replaced** by [pushing](pushing-blocks.md). |
 | [Pacing blocks](pacing-blocks.md) | A hypervisor stops a small machine while a block arrives, and only pacing helps. Each replica's own pace is **replaced** by [the feed's](pushing-blocks.md). |
 
@@ -65,7 +67,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Starting on one core](starting-on-one-core.md) | A replica warms up on a built-in ledger while it catches up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
 | [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. |
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
-| [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. Nothing was changed. |
+| [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. [Probation is now rare](benching-less.md). |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
 | [Hedging](hedging.md) | A gateway of our own hides a stalled machine by asking another. Its socket for each request is **replaced** by [links](links.md). |
 | [Thirty minutes at 400](proof-at-400.md) | Disks stay level and no answer was wrong, but waits are six times a bare server's, and losing 60% overloads the fleet. |
