@@ -1,6 +1,6 @@
 # Tip leases on two clocks
 
-Outcome: busy fronts now read under a short lease, and poll only to renew it and while the tip changes. Polls fell to a thirtieth, and on one machine a
+Outcome: busy fronts now read under a short lease, and poll only to renew it and while the tip changes. Polls fell to under a twentieth, and on one machine a
 gateway's median wait halved. No gain in the p99 stood out from the noise, on one machine or on forty. Any one clock may be wrong; with polls alone, all could be.
 
 ## The problem
@@ -18,7 +18,7 @@ needs word from another machine that was asked after the request arrived. But th
 | Each replica holds the lease, from the leader. The front times it too, from renewal numbers in each answer. The leader revokes all before each tip | The first design, and not built. Each tip would wait for the slowest of 400 one-core machines just as they finish an import, with every gateway polling meanwhile. A dead replica would hold the tip for a whole lease, and each election and recovery would have to wait one out |
 | The front holds the lease, from all three nodes, and each node counts it out on its own clock | Safe with one wrong clock, since every majority has a second grantor. But one stalled or dead node would send all reads back to polls, just when the fleet is in trouble |
 | The front holds it, from most nodes, and each counts it out on its own clock and a peer's | **Chosen** |
-| The same, but with no round trip for a cached answer | Wrong after a frozen pause. The simulator catches it in 128 of 200 seeds |
+| The same, but with no round trip for a cached answer | Wrong after a frozen pause. A front that trusts its own clock alone gave an older answer in 128 of 200 simulated seeds |
 | No witness when the front and the nodes are on one machine | Safe in principle, and it would flatter benchmarks on one machine. No real fleet gains, and it would break the tests that give each process its own wrong clock |
 
 Three things made the chosen design small.
