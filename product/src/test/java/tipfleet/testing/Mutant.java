@@ -8,6 +8,8 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.net.URI;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -79,6 +81,17 @@ public final class Mutant extends ClassLoader {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Puts the changed classes in the place of a jar's own, for a mutant that runs as processes. */
+    public void patch(Path jar) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(jar)) {
+            for (Map.Entry<String, ByteArrayOutputStream> each : compiled.entrySet()) {
+                Files.write(
+                        zip.getPath(each.getKey().replace('.', '/') + ".class"),
+                        each.getValue().toByteArray());
+            }
         }
     }
 

@@ -36,6 +36,9 @@ final class ChaosCommand implements Callable<Integer> {
     /** The namespace is new, so every port is free. */
     private static final int BASE_PORT = 7000;
 
+    private static final String BUDGET_OPTION = "--disk-budget";
+    private static final long BUDGET_BASE_BYTES = 10_000_000;
+    private static final int BUDGET_BLOCKS = 120;
     private static final int FORK_PERCENT = 10;
     private static final double MAX_RATE = 1_000_000;
 
@@ -133,7 +136,7 @@ final class ChaosCommand implements Callable<Integer> {
         }
         FleetSettings fleet = new FleetSettings(dir, replicas, coordinators, BASE_PORT)
                 .withOwnAddresses()
-                .with(Role.REPLICA, replicaOptions.toArray(String[]::new));
+                .with(Role.REPLICA, replicaOptionsWithBudget());
         try {
             FaultSchedule schedule = script == null
                     ? FaultSchedule.drawn(seed, duration)
@@ -148,6 +151,15 @@ final class ChaosCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new SetupException("cannot plan the run: " + e.getMessage(), e);
         }
+    }
+
+    /** So small that history is soon evicted, and reads go to owners and the archive. */
+    private String[] replicaOptionsWithBudget() {
+        List<String> options = new ArrayList<>(replicaOptions);
+        if (options.stream().noneMatch(option -> option.startsWith(BUDGET_OPTION))) {
+            options.add(BUDGET_OPTION + "=" + (BUDGET_BASE_BYTES + BUDGET_BLOCKS * blockBytes));
+        }
+        return options.toArray(String[]::new);
     }
 
     /** The run wipes and damages what is in its folder, so it must never be given a real fleet's. */

@@ -75,6 +75,20 @@ class SettingsTest {
     }
 
     @Test
+    void idleConnectionsOutlastACloudBalancersTenMinutesUnlessSetOtherwise() throws IOException {
+        String file = write("id=r\ndata=d\ncredentials=c\nport=7100\ncoordinators=c0=localhost:7000\n");
+
+        assertThat(parse(Map.of(), "replica", "--config", file)
+                        .findOption("--idle-timeout")
+                        .<Duration>getValue())
+                .isGreaterThan(Duration.ofSeconds(600));
+        assertThat(parse(Map.of("TIPFLEET_IDLE_TIMEOUT", "1h"), "replica", "--config", file)
+                        .findOption("--idle-timeout")
+                        .<Duration>getValue())
+                .isEqualTo(Duration.ofHours(1));
+    }
+
+    @Test
     void aMisspeltOrBadSettingIsNamed() throws IOException {
         String misspelt = write("replcias=3\n");
         assertThatThrownBy(() -> parse(Map.of(), "up", "--config", misspelt))

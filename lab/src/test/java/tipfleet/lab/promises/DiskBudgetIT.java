@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -30,6 +31,8 @@ class DiskBudgetIT {
                 "50ms",
                 "--disk-budget",
                 BUDGET_BYTES)) {
+            String firstBlock =
+                    UpFleet.eventually(() -> firstBlockOverRpc(fleet), body -> body.contains("transactions"));
             await().atMost(Duration.ofMinutes(3))
                     .pollInterval(Duration.ofMillis(50))
                     .until(() -> {
@@ -46,8 +49,8 @@ class DiskBudgetIT {
                 fleet.restart(replica);
             }
             fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
-
             assertEveryAnswerIsRight(fleet);
+            assertThat(firstBlockOverRpc(fleet)).isEqualTo(firstBlock);
         }
     }
 
@@ -55,6 +58,13 @@ class DiskBudgetIT {
         Launcher.Result load = fleet.run("load", "--rate", 200, "--duration", "3s", "--warm-up", "1s");
         assertThat(load.status()).as(load.out() + load.err()).isZero();
         assertThat(load.out()).contains(" 0 failed", "0 wrong, 0 stale");
+    }
+
+    private static String firstBlockOverRpc(UpFleet fleet) throws IOException, InterruptedException {
+        String call = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_getBlockByNumber\",\"params\":[\"0x2\",true]}";
+        return Http.send(HttpRequest.newBuilder(fleet.url("replica-0").resolve("/rpc"))
+                        .POST(HttpRequest.BodyPublishers.ofString(call)))
+                .text();
     }
 
     /** Files come and go meanwhile, so it lists and measures with calls that do not mind. */

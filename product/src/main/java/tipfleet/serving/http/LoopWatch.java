@@ -13,13 +13,17 @@ final class LoopWatch {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final EventExecutor loop;
-    private volatile long threadId;
+    private final long threadId;
     private volatile boolean answered = true;
     private long cpuNanos;
     private int stillLooks;
 
+    /** Waits for the loop, which must not be stuck yet. */
     LoopWatch(EventExecutor loop) {
         this.loop = loop;
+        threadId = loop.submit(() -> Thread.currentThread().threadId())
+                .syncUninterruptibly()
+                .getNow();
     }
 
     /** How many looks in a row have found the loop stuck, with this one. */
@@ -27,7 +31,7 @@ final class LoopWatch {
         if (answered) {
             stillLooks = 0;
             ask();
-        } else if (threadId != 0) {
+        } else {
             long before = cpuNanos;
             cpuNanos = THREADS.getThreadCpuTime(threadId);
             stillLooks = cpuNanos == before ? stillLooks + 1 : 0;
@@ -38,10 +42,7 @@ final class LoopWatch {
     private void ask() {
         answered = false;
         try {
-            loop.execute(() -> {
-                threadId = Thread.currentThread().threadId();
-                answered = true;
-            });
+            loop.execute(() -> answered = true);
         } catch (RejectedExecutionException _) {
             answered = true;
         }

@@ -46,10 +46,12 @@ public final class Standby implements AutoCloseable {
 
     Standby(EventLoop loop, Channel portListener, Collection<EventExecutor> portLoops, PortState port) {
         this.loop = loop;
-        watches = portLoops.stream().map(LoopWatch::new).toList();
+
         PortState withoutUpgrades = new PortState(port.limits, port.rpc, port.metrics, List.of());
         refuser = new Dispatcher(withoutUpgrades, new Refusing(), loop, port.limits.bufferedBytes());
+        // In this order, the listener's loop has added the handler by the time that it has answered its watch.
         portListener.pipeline().addFirst(new Intake(false));
+        watches = portLoops.stream().map(LoopWatch::new).toList();
         listener = Transport.secondListener(portListener, loop, new Intake(true));
         timer = loop.scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }

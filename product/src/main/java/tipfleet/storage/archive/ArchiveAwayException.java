@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The archive gave no usable answer: it is slow, down, full, damaged, or not this fleet's. This says nothing about what
  * it holds, and a write that ends so may still take effect later.
  */
-public final class ArchiveAwayException extends IOException {
+public class ArchiveAwayException extends IOException {
     private static final long serialVersionUID = 1;
 
     /** The action is what was being done, as in "read records/x". */

@@ -14,7 +14,7 @@ import tipfleet.storage.run.SortedRun;
 
 /**
  * Deletes runs from the archive once a wider one has been sealed for the whole grace. Replicas read the catalog every few
- * seconds, so by then none uses them; one that did would get a refusal, never a wrong answer. Blocks are never deleted.
+ * seconds, so by then few use them, and one that does finds them missing and reads the newest catalog. Blocks are never deleted.
  * One thread owns it.
  */
 final class ArchiveCollector {

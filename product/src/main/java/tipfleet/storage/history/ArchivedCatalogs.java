@@ -2,8 +2,11 @@ package tipfleet.storage.history;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +19,8 @@ import tipfleet.storage.run.Catalog;
 
 /**
  * The catalogs in the archive, named so that the one that knows most lists first. Publishing one is what seals its runs
- * and blocks. If two replicas publish at once and one hides the other's merge, that merge is soon published again.
+ * and blocks. A replica that has been paused may publish one that lacks a merge whose inputs are gone, so readers join the
+ * newest few.
  */
 public final class ArchivedCatalogs {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedCatalogs.class);
@@ -29,16 +33,16 @@ public final class ArchivedCatalogs {
 
     private final ObjectStore archive;
     private volatile Catalog newest = Catalog.EMPTY;
-    private volatile @Nullable StoredObject lastRead;
+    private volatile Set<String> lastRead = Set.of();
     private volatile @Nullable Long askedNanos;
 
     public ArchivedCatalogs(ObjectStore archive) {
         this.archive = archive;
     }
 
-    /** The best catalog that the archive has now. */
+    /** All that the archive's newest catalogs say now. */
     public Catalog read() throws IOException {
-        return read(archive.list(PREFIX, null, KEPT, TIMEOUT));
+        return read(archive.list(PREFIX, null, KEPT, TIMEOUT), Set.of());
     }
 
     /** One catalog in the archive, and how many entries of the settled log it accounts for. */
@@ -68,44 +72,55 @@ public final class ArchivedCatalogs {
         if (asked == null || nowNanos - asked >= maxAgeNanos) {
             askedNanos = nowNanos;
             List<StoredObject> listed = archive.list(PREFIX, null, KEPT, TIMEOUT);
-            if (!listed.isEmpty() && !listed.getFirst().equals(lastRead)) {
-                learn(read(listed));
-                lastRead = listed.getFirst();
-            }
+            learn(read(listed, lastRead));
+            lastRead = listed.stream().map(StoredObject::key).collect(Collectors.toSet());
         }
     }
 
     /** The archive must have every run and block that it names. */
     void publish(Catalog catalog) throws IOException {
         Catalog joined = newest().join(catalog);
+        byte[] content = ChecksummedFrames.frame(CODEC.encode(joined));
         HexFormat hex = HexFormat.of();
         String key = PREFIX + hex.toHexDigits(~joined.settledCount()) + "-"
-                + hex.toHexDigits(joined.runs().size());
-        archive.put(key, ChecksummedFrames.frame(CODEC.encode(joined)), TIMEOUT);
+                + hex.toHexDigits(joined.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content));
+        archive.put(key, content, TIMEOUT);
         learn(joined);
     }
 
-    /** Deletes all but the newest few. */
+    /** Deletes all but the newest few, once one of those says all that the others do. */
     void collect() throws IOException {
         List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
-        for (StoredObject old : all.subList(Math.min(KEPT, all.size()), all.size())) {
-            archive.delete(old.key(), TIMEOUT);
+        if (all.size() > KEPT) {
+            publish(read(all, Set.of()));
+            for (StoredObject old : all.subList(KEPT - 1, all.size())) {
+                archive.delete(old.key(), TIMEOUT);
+            }
         }
     }
 
-    private Catalog read(List<StoredObject> listed) throws IOException {
+    /** All that these catalogs know, leaving out those that have been read already. */
+    private Catalog read(List<StoredObject> listed, Set<String> alreadyRead) throws IOException {
+        Catalog joined = Catalog.EMPTY;
+        int sound = 0;
         for (StoredObject object : listed) {
-            List<byte[]> frames = ChecksummedFrames.scan(
-                            archive.get(object.key(), TIMEOUT).orElse(new byte[0]))
-                    .payloads();
-            if (frames.size() == 1) {
-                return CODEC.decode(frames.getFirst());
+            Catalog one = alreadyRead.contains(object.key()) ? Catalog.EMPTY : read(object.key());
+            if (one == null) {
+                LOG.warn("{} in the archive is damaged or gone; going on with the others", object.key());
+            } else {
+                joined = joined.join(one);
+                sound++;
             }
-            LOG.warn("{} in the archive is damaged or gone; trying the one before it", object.key());
         }
-        if (!listed.isEmpty()) {
+        if (sound == 0 && !listed.isEmpty()) {
             throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
         }
-        return Catalog.EMPTY;
+        return joined;
+    }
+
+    private @Nullable Catalog read(String key) throws IOException {
+        List<byte[]> frames = ChecksummedFrames.scan(archive.get(key, TIMEOUT).orElse(new byte[0]))
+                .payloads();
+        return frames.size() == 1 ? CODEC.decode(frames.getFirst()) : null;
     }
 }

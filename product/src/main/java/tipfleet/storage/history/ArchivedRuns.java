@@ -41,6 +41,15 @@ final class ArchivedRuns {
      */
     private static final long CHUNK_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+    /** The archive answered, and has no such part. */
+    static final class MissingPartException extends ArchiveAwayException {
+        private static final long serialVersionUID = 1;
+
+        MissingPartException(Part part) {
+            super("the archive lacks " + part);
+        }
+    }
+
     /** A piece of a part's header, filter or directory. */
     private record Chunk(Part part, long position) {}
 
@@ -137,9 +146,9 @@ final class ArchivedRuns {
         return folder(part.run()) + HexFormat.of().toHexDigits(part.index());
     }
 
-    private ArchiveAwayException lacks(Part part) {
+    private MissingPartException lacks(Part part) {
         suspect(part);
-        return new ArchiveAwayException("the archive lacks " + part);
+        return new MissingPartException(part);
     }
 
     private ChunkedBytes.Ranges ranges(Part part, Supplier<Duration> timeout) {

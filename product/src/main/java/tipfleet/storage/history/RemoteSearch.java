@@ -47,10 +47,14 @@ final class RemoteSearch {
 
     private static final long LATELY_NANOS = 1_000_000_000;
 
+    private static final long CATALOG_AGE_NANOS = 1_000_000_000;
+
     private record Result(Search search, Findings findings, long foundNanos) {}
 
     private final LocalRuns local;
     private final ArchivedRuns archived;
+    private final ArchivedCatalogs catalogs;
+    private final HistoryTiming timing;
     private final PeerSearch peers;
     private final BooleanSupplier repairing;
     private final BooleanSupplier outgrown;
@@ -66,9 +70,13 @@ final class RemoteSearch {
     RemoteSearch(
             LocalRuns local,
             ArchivedRuns archived,
+            ArchivedCatalogs catalogs,
+            HistoryTiming timing,
             PeerSearch peers,
             BooleanSupplier repairing,
             BooleanSupplier outgrown) {
+        this.catalogs = catalogs;
+        this.timing = timing;
         this.outgrown = outgrown;
         this.repairing = repairing;
         this.local = local;
@@ -77,12 +85,12 @@ final class RemoteSearch {
     }
 
     /** Throws {@link NotCoveredException} unless the answer is remembered or this thread may wait. */
-    List<RunEntry> finish(Search search, Findings here, Catalog catalog, Duties duties) {
+    List<RunEntry> finish(Search search, Findings here, Duties duties) {
         try {
             Findings found = recall(search);
             found = found == null ? askOwners(search, here, duties) : found;
             if (!found.complete(search)) {
-                found = remember(search, found.followedBy(askArchive(found.rest(search), catalog)));
+                found = remember(search, found.followedBy(askArchive(found.rest(search))));
             }
             if (!found.complete(search)) {
                 throw new IOException("the catalog has no run at height " + found.unsearchedTop());
@@ -121,7 +129,7 @@ final class RemoteSearch {
         return Parallel.await(answer);
     }
 
-    private Findings askArchive(Search search, Catalog catalog) throws IOException {
+    private Findings askArchive(Search search) throws IOException {
         int turns = repairing.getAsBoolean() ? ARCHIVE_SEARCHES_AT_ONCE / ARCHIVE_SEARCHES_BESIDE_REPAIR : 1;
         archiveReadNanos = System.nanoTime();
         try {
@@ -134,9 +142,27 @@ final class RemoteSearch {
             throw new InterruptedIOException("the replica is stopping");
         }
         try {
-            return searchArchive(search, catalog, SlowReads.deadlineNanos());
+            return searchNewestRuns(search, SlowReads.deadlineNanos());
         } finally {
             archiveTurns.release(turns);
+        }
+    }
+
+    /** A replica that has been cut off or stuck may know only of runs that have been collected since. It then finds their successors. */
+    private Findings searchNewestRuns(Search search, long deadlineNanos) throws IOException {
+        Catalog known = catalogs.newest();
+        try {
+            return searchArchive(search, known, deadlineNanos);
+        } catch (ArchivedRuns.MissingPartException e) {
+            Catalog newest = Parallel.await(Parallel.start(known, _ -> {
+                        catalogs.refresh(timing.clock().getAsLong(), CATALOG_AGE_NANOS);
+                        return catalogs.newest();
+                    })
+                    .completeOnTimeout(known, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+            if (newest.equals(known)) {
+                throw e;
+            }
+            return searchArchive(search, newest, deadlineNanos);
         }
     }
 

@@ -74,7 +74,7 @@ public final class SharedHistory implements AutoCloseable {
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog, host.budget());
         refiller = new Refiller(tools, merger, refillPace);
-        remote = new RemoteSearch(local, archived, peers, refiller::isUrgent, retention::isOutgrown);
+        remote = new RemoteSearch(local, archived, catalogs, timing, peers, refiller::isUrgent, retention::isOutgrown);
         scrubber = new ArchiveScrubber(
                 tools,
                 host.sealed(),
@@ -102,7 +102,7 @@ public final class SharedHistory implements AutoCloseable {
         long unsearchedTop = local.search(search, shards, found);
         return unsearchedTop < search.bottom()
                 ? found
-                : remote.finish(search, new Findings(found, unsearchedTop), catalog.get(), duties);
+                : remote.finish(search, new Findings(found, unsearchedTop), duties);
     }
 
     /** Follows a search for a key's newest entry, as far as it is on this disk. */

@@ -33,6 +33,10 @@ public final class FakeObjectStore implements ObjectStore {
         this.away = away;
     }
 
+    public boolean isAway() {
+        return away;
+    }
+
     /** Every call takes this long, or fails at its timeout. */
     public void setDelay(Duration delay) {
         this.delay = delay;

@@ -44,7 +44,13 @@ class RemoteSearchTest {
         bucket.setDelay(Duration.ofSeconds(3));
         LongAdder reads = new LongAdder();
         RemoteSearch remote = new RemoteSearch(
-                new LocalRuns(folder), new ArchivedRuns(bucket, reads), PeerSearch.NONE, () -> repairing, () -> false);
+                new LocalRuns(folder),
+                new ArchivedRuns(bucket, reads),
+                catalogs(),
+                HistoryTiming.DEFAULT,
+                PeerSearch.NONE,
+                () -> repairing,
+                () -> false);
 
         Parallel.map(LongStream.range(0, 50).boxed().toList(), 50, key -> searchInVain(remote, key));
 
@@ -63,6 +69,8 @@ class RemoteSearchTest {
         RemoteSearch remote = new RemoteSearch(
                 new LocalRuns(folder),
                 new ArchivedRuns(new FakeObjectStore(), new LongAdder()),
+                catalogs(),
+                HistoryTiming.DEFAULT,
                 peers,
                 () -> false,
                 () -> outgrown);
@@ -72,11 +80,17 @@ class RemoteSearchTest {
         assertThat(asked.sum()).isBetween(least, most);
     }
 
+    private static ArchivedCatalogs catalogs() {
+        ArchivedCatalogs catalogs = new ArchivedCatalogs(new FakeObjectStore());
+        catalogs.learn(CATALOG);
+        return catalogs;
+    }
+
     private static long searchInVain(RemoteSearch remote, long key) {
         Search search = new Search(RunKind.BALANCES, new RunKey(key, 0, 0, 0, key), 0, Search.WHOLE_BLOCK, 0, 1);
         assertThatThrownBy(() -> SlowReads.allow(
                         System.nanoTime() + Duration.ofMinutes(1).toNanos(),
-                        () -> remote.finish(search, new Findings(List.of(), 0), CATALOG, DUTIES)))
+                        () -> remote.finish(search, new Findings(List.of(), 0), DUTIES)))
                 .isInstanceOf(HistoryUnavailableException.class);
         return key;
     }

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.storage.blockfile.DamagedFileException;
@@ -45,6 +49,32 @@ class MappedFileTest {
         OpenFile file = OpenFile.mapping(Files.write(folder.resolve("block"), new byte[10]));
         file.close();
         assertThatThrownBy(() -> file.read(0, new byte[1])).isInstanceOf(ClosedChannelException.class);
+    }
+
+    @Test
+    void closingAMappingUnderItsReaderNeitherInterruptsItNorLooksLikeDamage() throws Exception {
+        Path path = Files.write(folder.resolve("block"), new byte[4096]);
+        try (ExecutorService reader = Executors.newSingleThreadExecutor()) {
+            for (int round = 0; round < 2000; round++) {
+                OpenFile file = OpenFile.mapping(path);
+                CountDownLatch reading = new CountDownLatch(1);
+                Future<Boolean> interrupted = reader.submit(() -> {
+                    try {
+                        while (true) {
+                            file.read(0, new byte[512]);
+                            reading.countDown();
+                        }
+                    } catch (ClosedChannelException _) {
+                        return Thread.interrupted();
+                    }
+                });
+                reading.await();
+
+                file.close();
+
+                assertThat(interrupted.get()).isFalse();
+            }
+        }
     }
 
     @Test

@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
-import java.util.function.BiConsumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,8 +23,6 @@ import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
-import tipfleet.testing.Mutant;
-import tipfleet.testing.Mutant.Edit;
 
 /** Fleets of stores against {@link ListLedger}, which keeps everything. */
 class SharedHistoryTest {
@@ -319,102 +313,11 @@ class SharedHistoryTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    @Tag("long")
-    void noFaultGivesAWrongAnswer(long seed) {
-        new Faults().accept(folder, seed);
-    }
-
-    @Test
-    @Tag("long")
-    void anOwnerThatIsBehindAndAnswersAsIfItHadEverythingIsCaught() {
-        assertCaught(
-                new Edit(
-                        "storage.history.SharedHistory",
-                        "return new Findings(found, shards",
-                        "return new Findings(found, (shards == null ? 0 : local.search(search, shards, found)) >= -1 ? -1 : shards"));
-    }
-
-    @Test
-    @Tag("long")
-    void deletingBlocksBeforeTheArchiveHasThemIsCaught() {
-        assertCaught(new Edit("storage.store.BlockUploader", "if (!archive.has(block, TIMEOUT))", "if (false)"));
-    }
-
-    @Test
-    @Tag("long")
-    void sealingRunsThatTheArchiveLacksIsCaught() {
-        assertCaught(new Edit("storage.history.SealingJob", "if (missing.isEmpty())", "if (true)"));
-    }
-
-    @Test
-    @Tag("long")
-    void aTimeOutThatIsReadAsNotFoundIsCaught() {
-        assertCaught(new Edit(
-                "storage.history.RemoteSearch",
-                "} catch (IOException e) {",
-                "} catch (IOException e) { if (search != null) return here.entries();"));
-    }
-
-    private void assertCaught(Edit bug) {
-        BiConsumer<Path, Long> story = new Mutant(List.of(bug)).instantiate(Faults.class);
-
-        assertThatThrownBy(() -> LongStream.rangeClosed(1, 3).forEach(seed -> story.accept(folder, seed)))
-                .isInstanceOfAny(AssertionError.class, IllegalStateException.class);
-    }
-
     private static long bytesIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
             return files.filter(Files::isRegularFile)
                     .mapToLong(file -> file.toFile().length())
                     .sum();
-        }
-    }
-
-    /** Replicas restart, are wiped, come, go and get stuck, and the archive goes away. At the end all must be answered. */
-    private static final class Faults implements BiConsumer<Path, Long> {
-        @Override
-        public void accept(Path folder, Long seed) {
-            Random random = new Random(seed);
-            try (StoreFleet fleet = new StoreFleet(folder.resolve("seed-" + seed), seed, 8, TIGHT)) {
-                for (int episode = 0; episode < 12; episode++) {
-                    strike(fleet, random, "new-" + episode);
-                    fleet.grow(4);
-                    String asked = pick(fleet, random);
-                    if (fleet.holdsTip(asked)) {
-                        int _ = fleet.refusals(asked);
-                    }
-                    fleet.stuck.clear();
-                    fleet.silent.clear();
-                    fleet.bucket.setAway(false);
-                }
-                fleet.rest();
-                fleet.silent.addAll(fleet.stores.keySet());
-                assertThat(fleet.refusals(pick(fleet, random))).isZero();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-
-        private static void strike(StoreFleet fleet, Random random, String newId) throws IOException {
-            String victim = pick(fleet, random);
-            switch (random.nextInt(7)) {
-                case 0 -> fleet.wipe(victim);
-                case 1 -> fleet.start(newId);
-                case 2 -> fleet.stop(victim);
-                case 3 -> fleet.stuck.add(victim);
-                case 4 -> fleet.silent.add(victim);
-                case 5 -> fleet.bucket.setAway(true);
-                default -> {
-                    fleet.stop(victim);
-                    fleet.start(victim);
-                }
-            }
-        }
-
-        private static String pick(StoreFleet fleet, Random random) {
-            return List.copyOf(fleet.stores.keySet()).get(random.nextInt(fleet.stores.size()));
         }
     }
 }

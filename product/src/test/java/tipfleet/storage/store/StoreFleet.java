@@ -3,10 +3,10 @@ package tipfleet.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,9 +23,11 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.shard.Owners;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.ArchiveLine;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -48,7 +50,7 @@ final class StoreFleet implements AutoCloseable {
     private static final int FORK_WINDOW = 2;
 
     final FakeObjectStore bucket = new FakeObjectStore();
-    final Archive archive = Archives.over(bucket);
+    final Archive archive;
     final List<Block> chain = new ArrayList<>();
     final List<Block> abandoned = new ArrayList<>();
     final Map<String, BlockStore> stores = new TreeMap<>();
@@ -61,23 +63,38 @@ final class StoreFleet implements AutoCloseable {
     final AtomicLong peerCalls = new AtomicLong();
     final Set<String> skippedTasks = new HashSet<>();
 
+    /** Their syncs cost nothing, and a fleet makes thousands. */
+    private final Map<String, CrashableDisk> disks = new ConcurrentHashMap<>();
+
+    private final Map<String, ArchiveLine> lines = new HashMap<>();
+
+    /** Those that are in the middle of a step, while an interruption of it lets the others go on. */
+    private final Set<String> midStep = new HashSet<>();
+
+    private final FleetId fleet;
     private final Path folder;
     private final long budgetBytes;
     private final RunPolicy policy;
     private final Random random;
     private final RandomBlocks names;
-    private final List<Settled> log = new ArrayList<>();
+    final List<Settled> log = new ArrayList<>();
     private final AtomicLong nanos = new AtomicLong();
     private final Map<String, BlockStore> reachable = new ConcurrentHashMap<>();
     private int finalCount;
+
+    private final Set<String> dying = ConcurrentHashMap.newKeySet();
+    /** Runs after each replica's turn. */
+    Runnable invariants = () -> {};
 
     StoreFleet(Path folder, long seed, int size, long budgetBytes) throws IOException {
         this(folder, seed, size, budgetBytes, Stores.TINY.policy());
     }
 
     StoreFleet(Path folder, long seed, int size, long budgetBytes, RunPolicy policy) throws IOException {
-        // Its syncs cost nothing, and a fleet makes thousands.
-        this.folder = new CrashableDisk(Files.createDirectories(folder)).root();
+        this.folder = folder;
+        fleet = new Archive(bucket, () -> null)
+                .mark(FleetId.parse(HexFormat.of().toHexDigits(seed)), Archives.TIMEOUT);
+        archive = new Archive(bucket, () -> fleet);
         this.policy = policy;
         this.budgetBytes = budgetBytes;
         random = new Random(seed);
@@ -91,7 +108,11 @@ final class StoreFleet implements AutoCloseable {
     void start(String id) throws IOException {
         HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofMinutes(1), false);
         StoreSettings settings = new StoreSettings(budgetBytes, 0, 8, 0, policy, timing);
-        BlockStore store = BlockStore.open(data(id), settings, archive, this::ask, () -> {});
+        if (!disks.containsKey(id)) {
+            disks.put(id, new CrashableDisk(folder.resolve(id)));
+        }
+        Archive reached = new Archive(line(id).store(), () -> fleet);
+        BlockStore store = BlockStore.open(data(id), settings, reached, this::ask, () -> {});
         store.begin(Stores.ORIGIN);
         Stores.recover(store);
         stores.put(id, store);
@@ -112,7 +133,21 @@ final class StoreFleet implements AutoCloseable {
     }
 
     Path data(String id) {
-        return folder.resolve(id);
+        return disk(id).root().resolve("data");
+    }
+
+    CrashableDisk disk(String id) {
+        return disks.get(id);
+    }
+
+    ArchiveLine line(String id) {
+        return lines.computeIfAbsent(id, _ -> new ArchiveLine(bucket, () -> isDead(id)));
+    }
+
+    /** From now on nothing of that replica's reaches its disk or the archive. It starts again at the end of its turn. */
+    void kill(String id) {
+        disk(id).losePowerAfter(0);
+        dying.add(id);
     }
 
     /** Publishes blocks, some with a rival that is served and abandoned, with a round of work after each. */
@@ -144,14 +179,40 @@ final class StoreFleet implements AutoCloseable {
     void round() throws IOException {
         for (int turn = 0; turn < 3; turn++) {
             nanos.addAndGet(Duration.ofSeconds(5).toNanos() / 3);
-            for (Map.Entry<String, BlockStore> each : stores.entrySet()) {
-                importInto(each.getValue());
-                if (!stuck.contains(each.getKey())) {
-                    Stores.work(each.getValue(), skippedTasks);
+            for (String id : List.copyOf(stores.keySet())) {
+                if (midStep.add(id)) {
+                    takeTurn(id);
+                    midStep.remove(id);
+                    invariants.run();
                 }
-                assertThat(each.getValue().usage().usedBytes()).isLessThanOrEqualTo(budgetBytes);
             }
         }
+    }
+
+    private void takeTurn(String id) throws IOException {
+        BlockStore store = stores.get(id);
+        try {
+            importInto(store);
+        } catch (IOException e) {
+            if (!isDead(id)) {
+                throw e;
+            }
+        }
+        if (!stuck.contains(id)) {
+            Stores.work(store, skippedTasks);
+        }
+        assertThat(store.usage().usedBytes()).isLessThanOrEqualTo(budgetBytes);
+        if (isDead(id)) {
+            stop(id);
+            disk(id).crash(random);
+            dying.remove(id);
+
+            start(id);
+        }
+    }
+
+    boolean isDead(String id) {
+        return dying.contains(id) || disk(id).hasLostPower();
     }
 
     /** Asks a store everything. A wrong answer fails the test; a refusal is counted. */

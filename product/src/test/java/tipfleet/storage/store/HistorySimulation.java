@@ -1,0 +1,191 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.SortedRun;
+
+/**
+ * The real stores of a fleet whose history outgrows its disks, under seeded faults. The seed fixes everything but the order
+ * of calls that a store makes side by side.
+ *
+ * <ul>
+ *   <li>After every turn, each disk is within its budget, and the archive has all that its newest catalog names.
+ *   <li>Amid the faults, every answer is right or refused.
+ *   <li>A replica that can reach the archive refuses nothing, however far behind its own work is.
+ *   <li>After the faults, sealing catches up, and the replaced runs are collected.
+ * </ul>
+ */
+final class HistorySimulation implements BiConsumer<Path, Long> {
+    private static final long BUDGET_BYTES = 6_900_000;
+    private static final int EPISODES = 14;
+
+    /** Two and a half times the collector's grace. */
+    private static final int LONG_ROUNDS = 30;
+
+    private enum Fault {
+        WIPE,
+        JOIN,
+        LEAVE,
+        /** Imports, but does no background work, for longer than replaced runs are kept. */
+        STUCK,
+        SILENT,
+        ARCHIVE_AWAY,
+        /** Some of one replica's calls time out. */
+        FLAKY_LINE,
+        /** The same, and its writes take effect an episode later. */
+        LATE_WRITES,
+        DEATH_AT_A_CALL,
+        DEATH_AT_A_WRITE,
+        /** Stands still in the middle of a step, while the others go on for longer than replaced runs are kept. */
+        PAUSE_AT_A_CALL
+    }
+
+    private final List<String> story = new ArrayList<>();
+    private final Set<String> everyone = new HashSet<>();
+    private StoreFleet fleet;
+    private Random random;
+    private List<String> checkedKeys = List.of();
+
+    @Override
+    public void accept(Path folder, Long seed) {
+        random = new Random(seed * 0x9E3779B97F4A7C15L);
+        story.clear();
+        everyone.clear();
+        try (StoreFleet opened =
+                new StoreFleet(folder.resolve("seed-" + seed), seed, seed % 2 == 0 ? 3 : 8, BUDGET_BYTES)) {
+            fleet = opened;
+            fleet.invariants = this::theArchiveHasWhatItsCatalogNames;
+            for (int episode = 0; episode < EPISODES; episode++) {
+                playEpisode("new-" + episode);
+            }
+            calmDown();
+        } catch (IOException | RuntimeException | AssertionError e) {
+            throw new AssertionError(
+                    "seed " + seed + " (replay with -Dhistory.seed=" + seed + ") failed after " + story, e);
+        }
+    }
+
+    private void playEpisode(String newId) throws IOException {
+        everyone.addAll(fleet.stores.keySet());
+        everyone.forEach(id -> fleet.line(id).landLateWrites());
+        String victim = anyReplica();
+        strike(victim, newId);
+        strike(anyReplica(), newId + "-b");
+        fleet.grow(4);
+        everyone.forEach(id -> fleet.line(id).interruptAfter(-1, () -> {}));
+        String asked = anyReplica();
+        if (fleet.holdsTip(asked)) {
+            int _ = fleet.refusals(asked);
+        }
+        fleet.bucket.setAway(false);
+        everyone.forEach(id -> fleet.line(id).heal());
+        for (int round = fleet.stuck.isEmpty() ? 1 : LONG_ROUNDS; round > 0; round--) {
+            fleet.round();
+        }
+        if (fleet.stores.containsKey(victim) && fleet.holdsTip(victim) && !fleet.isDead(victim)) {
+            assertThat(fleet.refusals(victim)).as("refusals of " + victim).isZero();
+        }
+        fleet.stuck.clear();
+        fleet.silent.clear();
+    }
+
+    private void strike(String victim, String newId) throws IOException {
+        Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+        story.add(fault + " " + victim);
+        switch (fault) {
+            case WIPE -> {
+                fleet.disk(victim).losePowerAfter(Long.MAX_VALUE);
+                fleet.wipe(victim);
+            }
+            case JOIN -> fleet.start(newId);
+            case LEAVE -> {
+                if (fleet.stores.size() > 2) {
+                    fleet.stop(victim);
+                }
+            }
+            case STUCK -> fleet.stuck.add(victim);
+            case SILENT -> fleet.silent.add(victim);
+            case ARCHIVE_AWAY -> fleet.bucket.setAway(true);
+            case FLAKY_LINE, LATE_WRITES ->
+                fleet.line(victim).timeOut(10 + random.nextInt(80), random.nextLong(), fault == Fault.LATE_WRITES);
+            case DEATH_AT_A_CALL -> fleet.line(victim).interruptAfter(random.nextInt(60), () -> fleet.kill(victim));
+            case DEATH_AT_A_WRITE -> fleet.disk(victim).losePowerAfter(random.nextInt(300));
+            case PAUSE_AT_A_CALL -> fleet.line(victim).interruptAfter(random.nextInt(60), this::goOnWithoutIt);
+        }
+    }
+
+    private void goOnWithoutIt() {
+        try {
+            fleet.grow(random.nextInt(4));
+            for (int round = 0; round < LONG_ROUNDS; round++) {
+                fleet.round();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void calmDown() throws IOException {
+        everyone.forEach(id -> fleet.line(id).landLateWrites());
+        fleet.stores.keySet().forEach(id -> fleet.disk(id).losePowerAfter(Long.MAX_VALUE));
+        fleet.rest();
+        fleet.rest();
+        Catalog catalog = new ArchivedCatalogs(fleet.archive).read();
+        assertThat(catalog.topHeight())
+                .isGreaterThanOrEqualTo(fleet.chain.getLast().height() - 4);
+        assertThat(fleet.bucket.keys().stream()
+                        .filter(key -> key.startsWith(ArchiveKeys.RUNS))
+                        .map(key -> SortedRun.parse(key.split("/", -1)[2])))
+                .noneMatch(run ->
+                        catalog.runs().stream().anyMatch(each -> each.run().isWiderThan(run)));
+        String asked = anyReplica();
+        fleet.wipe(asked);
+        fleet.rest();
+        fleet.silent.addAll(fleet.stores.keySet());
+        assertThat(fleet.refusals(asked)).isZero();
+    }
+
+    private void theArchiveHasWhatItsCatalogNames() {
+        List<String> keys = fleet.bucket.keys();
+        if (keys.equals(checkedKeys) || fleet.bucket.isAway()) {
+            return;
+        }
+        checkedKeys = keys;
+        Catalog catalog;
+        try {
+            catalog = new ArchivedCatalogs(fleet.bucket).read();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Set<String> missing = new HashSet<>();
+        catalog.runs().stream()
+                .flatMap(each -> each.run().parts())
+                .forEach(part ->
+                        missing.add("runs/1/%s/%08x".formatted(part.run().name(), part.index())));
+        fleet.log.stream()
+                .limit(catalog.settledCount())
+                .filter(entry -> !entry.abandoned())
+                .forEach(entry -> missing.add(
+                        ArchiveKeys.block(entry.block().hash(), entry.block().digest())));
+        keys.forEach(missing::remove);
+        assertThat(missing)
+                .as("what the newest catalog names, and the archive lacks")
+                .isEmpty();
+    }
+
+    private String anyReplica() {
+        return List.copyOf(fleet.stores.keySet()).get(random.nextInt(fleet.stores.size()));
+    }
+}

@@ -1,0 +1,47 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import tipfleet.testing.HistoryBug;
+import tipfleet.testing.Mutant;
+
+/** {@code -Dhistory.seed=N} replays a seed, and {@code -Dhistory.seeds=N} runs so many from there. */
+@Tag("long")
+class HistorySimulationTest {
+    @TempDir
+    Path folder;
+
+    /** All but the first have found a defect. */
+    static LongStream seeds() {
+        Long first = Long.getLong("history.seed");
+        return first == null
+                ? LongStream.of(1, 4, 5, 10, 82)
+                : LongStream.range(first, first + Long.getLong("history.seeds", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noFaultGivesAWrongAnswerOrLosesHistory(long seed) {
+        new HistorySimulation().accept(folder, seed);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPlantedBugIsCaught(HistoryBug bug) {
+        BiConsumer<Path, Long> simulation = new Mutant(List.of(bug.edit)).instantiate(HistorySimulation.class);
+
+        assertThatThrownBy(() -> LongStream.rangeClosed(1, 12).forEach(seed -> simulation.accept(folder, seed)))
+                .isInstanceOf(AssertionError.class)
+                .cause()
+                .isInstanceOfAny(AssertionError.class, IllegalStateException.class);
+    }
+}

@@ -1,0 +1,29 @@
+package tipfleet.testing;
+
+import tipfleet.testing.Mutant.Edit;
+
+/** Bugs at the seam between the window, the owners and the archive. */
+@SuppressWarnings("ImmutableEnumChecker") // An edit is three strings.
+public enum HistoryBug {
+    AN_OWNER_THAT_IS_BEHIND_ANSWERS_AS_IF_IT_HAD_EVERYTHING(
+            new Edit(
+                    "storage.history.SharedHistory",
+                    "return new Findings(found, shards",
+                    "return new Findings(found, (shards == null ? 0 : local.search(search, shards, found)) >= -1 ? -1 : shards")),
+    BLOCKS_ARE_DELETED_BEFORE_THE_ARCHIVE_HAS_THEM(
+            new Edit("storage.store.BlockUploader", "if (!archive.has(block, TIMEOUT))", "if (false)")),
+    RUNS_ARE_SEALED_BEFORE_THE_ARCHIVE_HAS_THEM(
+            new Edit("storage.history.SealingJob", "if (missing.isEmpty())", "if (true)")),
+    A_TIME_OUT_IS_READ_AS_NOT_FOUND(new Edit(
+            "storage.history.RemoteSearch",
+            "throw new HistoryUnavailableException(\"neither",
+            "if (search != null) return here.entries(); throw new HistoryUnavailableException(\"neither")),
+    A_RUN_IS_COLLECTED_WITH_NO_SUCCESSOR(
+            new Edit("storage.history.ArchiveCollector", "other.isWiderThan(run)", "other.covers(run)"));
+
+    public final Edit edit;
+
+    HistoryBug(Edit edit) {
+        this.edit = edit;
+    }
+}
