@@ -48,6 +48,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | --- | --- |
 | [The archive](archive.md) | One small object store, behind a marker that turns "empty" into "away", and a random id for each fleet. |
 | [Sharing history](sharing-history.md) | Owners cut history into sorted runs and a catalog seals them, so a replica's disk is a bounded cache. |
+| [Faults at the seam](seam-faults.md) | Pauses at any step found two ways to lose sight of history. A backup of a live archive holds off collection. |
 | [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |
 | [Many replicas leaving and coming](churn.md) | Ownerless shards had filled the archive, and replicas that returned fetched blocks twice. Cells, stand-ins and paced repair ended the collapse. |
 | [The second block file](block-file-2.md) | A full block went from 24.54 to 19.65 MB and gained transfers, at about the same cost. |
@@ -69,6 +70,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
 | [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. [Probation is now rare](benching-less.md). |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
+| [Prompt refusals](prompt-refusals.md) | Deadlines count from a request's arrival, and another loop stands in for one that a hung disk has stopped. |
 | [Hedging](hedging.md) | A gateway of our own hides a stalled machine by asking another. Its socket for each request is **replaced** by [links](links.md). |
 | [Thirty minutes at 400](proof-at-400.md) | Disks stay level and no answer was wrong, but waits are six times a bare server's, and losing 60% overloads the fleet. |
 | [Gateway shares](gateway-shares.md) | A gateway host that talks to 400 replicas stalls, so the coordinator deals each gateway a part, in proportion to its rate. |

@@ -46,7 +46,22 @@ ever, and never the words that make it ask for less. So each block of a search, 
 Drafts that must wait do so 32 at a time. A draft counts only if the step would surely have passed in its turn, which keeps the bytes the same on every replica.
 
 My first version told the query's meter of a draft's bytes afterwards. Then 512 waiting queries could each hold 32 drafts before any was seen to be
-costly. Drafts now charge the meter as they read. A test shows that the reads overlap; this has not been timed against a real archive.
+costly. Drafts now charge the meter as they read. Timed against MinIO, that was still three reads a block. So sealing now also uploads
+the members in bundles of up to 32, and a search fetches those ahead of itself.
+
+`OldLogs` posts 2,200 blocks of Ethereum's shape to fleets of one replica, and asks each in turn. The archive was MinIO behind a proxy that added 20 ms to each request, and a budget
+of 120 MB evicted nearly all of it. These are the first and third of three rounds, on a shared machine. Every answer had the same hash on all three fleets.
+
+| ms (reads in the third round) | All local | Block by block | With bundles |
+| --- | --- | --- | --- |
+| 2,000 blocks, no match | 187, 72 | 5,993, 5,247 (6,013) | 389, 358 (67) |
+| 2,000 blocks, a match in each | 274, 178 | refused after 10 s | 6,158, 6,072 (4,210) |
+| 100 receipts of neighbouring blocks | 68, 22 | 793, 532 (401) | 419, 373 (115) |
+| 50 receipts far apart | 15, 10 | 371, 267 (204) | 343, 304 (188) |
+| One receipt | 31, 3 | 158, 99 (4) | 139, 104 (4) |
+
+A search in which every block matches still reads each block's file twice. A lone receipt reads its block's file too, since a bundle is 32 times its need; the bundle is fetched
+when a second member of it is wanted. Bundles end at fixed heights as well as with segments, because merges forget where segments ended.
 
 ## Small requests
 

@@ -121,6 +121,5 @@ share the core with its imports. One run with 9 s was benched too, by the full b
 ## Not done
 
 - A balance fold comes every 16 segments whatever the sizes. A ledger with a huge state and tiny fast blocks would fold all the time.
-- A damaged part that no replica has is reported, not cut again from the archive's blocks.
 - Runs stop merging at three days, so a miss on a year of history that no disk holds asks 122 filters in the archive.
 - One index over the whole window was planned, and dropped: asking each block's filter was 13% of the time of the reads in the store's benchmark.
