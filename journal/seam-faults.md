@@ -15,8 +15,8 @@ The earlier test struck only between steps. `HistorySimulation` gives each real 
 For the second, reading the catalog again just before publishing was the obvious fix. It was not built, since the pause can come between that read and the write.
 After both fixes, 200 seeds passed. A seed does not fix the order of the calls that a store makes side by side.
 
-The first fault run with planted bugs missed two of three. Its refusals made it look as if the seam were covered, but only block files had been evicted,
-and every run still fitted the disk. The default budget of `tipfleet chaos` is now small enough to evict runs too.
+The first two fault runs with planted bugs missed two of three. Their refusals made it look as if the seam were covered, but only block files had been evicted,
+and the runs most likely still fitted the disk. That test's budget now leaves hardly any cache.
 
 ## The checker's excuse
 

@@ -30,6 +30,7 @@ import tipfleet.protocol.ledger.Hash;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The summaries of a run's processes and what its replicas held, made from records and logs or read from summary files
@@ -139,13 +140,26 @@ public final class Summaries {
         try (InputStream raw = Files.newInputStream(file);
                 InputStream in = new GZIPInputStream(raw)) {
             JsonNode tree = JsonMapper.shared().readTree(in);
-            if (tree.path("version").asInt(0) != VERSION) {
+            if (tree.path("version").asInt(0) == 1) {
+                tree.findParents("lastFailedDue").forEach(Summaries::upgradeSlice);
+            } else if (tree.path("version").asInt(0) != VERSION) {
                 throw new IOException(file + " is not a summary of format version " + VERSION);
             }
             return JsonMapper.shared().treeToValue(tree, Stored.class);
         } catch (JacksonException | ZipException e) {
             throw new IOException(file + " is damaged", e);
         }
+    }
+
+    /** Version 1 did not say which requests failed for want of old history, so none of its failures has that excuse. */
+    private static void upgradeSlice(JsonNode stored) {
+        ObjectNode slice = (ObjectNode) stored;
+        slice.putPOJO(
+                "otherFailures",
+                new Slice.Failures(
+                        slice.remove("failed").asLong(),
+                        slice.remove("lastFailedDue").asLong()));
+        slice.putPOJO("historyFailures", Slice.Failures.NONE);
     }
 
     /** Reads the files side by side in time order, so that only a few blocks' bodies are needed at once. */

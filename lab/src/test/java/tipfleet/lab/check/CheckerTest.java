@@ -17,9 +17,12 @@ import static tipfleet.lab.check.Times.MILLISECOND;
 import static tipfleet.lab.check.Times.SECOND;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -294,6 +297,30 @@ class CheckerTest {
                 .at(30, "heal archive");
 
         assertBroken(failingAt25(REFUSED), "despite retries", SERVICE);
+    }
+
+    @Test
+    void aSummaryOfTheFirstFormatKeepsItsFailures() throws IOException {
+        failingAt25(REFUSED);
+        Path file = directory.resolve("old.summary");
+        Summaries.read(List.of(directory.resolve("record"))).write(file);
+        String json;
+        try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+            json = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
+        String old = json.replace("\"version\":2", "\"version\":1")
+                .replaceAll(
+                        "\"historyFailures\":[^}]*},\"otherFailures\":\\{\"count\":(\\d+),\"lastDue\":(\\d+)}",
+                        "\"failed\":$1,\"lastFailedDue\":$2");
+        assertThat(old).doesNotContain("otherFailures");
+        try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write(old.getBytes(StandardCharsets.UTF_8));
+        }
+
+        assertBroken(
+                new CheckReport(Summaries.read(List.of(file)), FaultLogParser.parse(run.faultLog())),
+                "despite retries",
+                SERVICE);
     }
 
     /** A request gets that refusal, and a last attempt that finds no server. */

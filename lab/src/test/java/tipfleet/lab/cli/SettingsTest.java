@@ -81,7 +81,7 @@ class SettingsTest {
         assertThat(parse(Map.of(), "replica", "--config", file)
                         .findOption("--idle-timeout")
                         .<Duration>getValue())
-                .isGreaterThan(Duration.ofSeconds(600));
+                .isGreaterThan(Duration.ofMinutes(10));
         assertThat(parse(Map.of("TIPFLEET_IDLE_TIMEOUT", "1h"), "replica", "--config", file)
                         .findOption("--idle-timeout")
                         .<Duration>getValue())
