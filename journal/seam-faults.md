@@ -16,7 +16,7 @@ For the second, reading the catalog again just before publishing was the obvious
 After both fixes, 200 seeds passed. A seed does not fix the order of the calls that a store makes side by side.
 
 The first two fault runs with planted bugs missed two of three. Their refusals made it look as if the seam were covered, but only block files had been evicted,
-and the runs most likely still fitted the disk. That test's budget now leaves hardly any cache.
+and the runs most likely still fitted the disk. That test's blocks now leave hardly any cache.
 
 ## The checker's excuse
 

@@ -37,8 +37,8 @@ final class ChaosCommand implements Callable<Integer> {
     private static final int BASE_PORT = 7000;
 
     private static final String BUDGET_OPTION = "--disk-budget";
-    private static final long BUDGET_BASE_BYTES = 10_000_000;
-    private static final int BUDGET_BLOCKS = 120;
+    private static final long LEAST_BUDGET_BYTES = 20_000_000;
+    private static final int BUDGET_BLOCKS = 170;
     private static final int FORK_PERCENT = 10;
     private static final double MAX_RATE = 1_000_000;
 
@@ -157,7 +157,7 @@ final class ChaosCommand implements Callable<Integer> {
     private String[] replicaOptionsWithBudget() {
         List<String> options = new ArrayList<>(replicaOptions);
         if (options.stream().noneMatch(option -> option.startsWith(BUDGET_OPTION))) {
-            options.add(BUDGET_OPTION + "=" + (BUDGET_BASE_BYTES + BUDGET_BLOCKS * blockBytes));
+            options.add(BUDGET_OPTION + "=" + Math.max(LEAST_BUDGET_BYTES, BUDGET_BLOCKS * blockBytes));
         }
         return options.toArray(String[]::new);
     }

@@ -49,7 +49,7 @@ class EvictedHistoryIT {
         assertThat(chaos.out()).as(chaos.err()).containsPattern(promise + " +BROKEN");
     }
 
-    /** The budget leaves room for the window and hardly any cache, so that runs are evicted within the short run too. */
+    /** With blocks of this size, the budget leaves room for the window and hardly any cache, so that runs are evicted within the short run too. */
     private Launcher.Result chaos(List<Mutant.Edit> edits) throws Exception {
         Path home = Files.createDirectory(directory.resolve("home"));
         Launcher.Result copy = Launcher.run(new ProcessBuilder(
@@ -71,8 +71,7 @@ class EvictedHistoryIT {
                 "--rate",
                 300,
                 "--block-size",
-                "100KB",
-                "--replica-option=--disk-budget=18MB",
+                "115KB",
                 "--exports",
                 2);
         List<String> words = new ArrayList<>(command.command());
