@@ -1,5 +1,7 @@
 package tipfleet.serving.gateway;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
 
@@ -83,6 +85,36 @@ class RoutingTest {
         ranked.forEach(owner -> replicas.get(owner).close());
 
         assertThat(answererOf(hash(0))).isIn(replicas.keySet()).isNotIn(ranked);
+    }
+
+    /** The late calls are hedged after 250 ms, so a trial may have to be repeated on a busy machine. */
+    @Test
+    void ownerWithManyLateCallsIsPassedOverThoughItAnswersPings() {
+        routeByKey();
+        Address account = new Address(1, 2, 3);
+        List<String> ranked = owners.of(SHARDS.of(account));
+        ScriptedReplica first = replicas.get(ranked.getFirst());
+        Supplier<String> query = () -> Wire.request(
+                "GET",
+                "/v1/accounts/" + account + "/transactions?before="
+                        + ThreadLocalRandom.current().nextInt(1, 1 << 30));
+
+        eventually().until(() -> {
+            replicas.values().forEach(replica -> replica.mood = replica.equals(first) ? Mood.WORKING : Mood.UNREADY);
+            front.awaitReady(1);
+            first.kept.clear();
+            try (Wire slow = new Wire(front.port())) {
+                slow.send(Stream.generate(query).limit(10).collect(Collectors.joining()));
+                eventually().until(() -> first.kept.size() == 10);
+                first.mood = Mood.ANSWERING;
+                front.send(query.get());
+                int calls = first.calls.get();
+                replicas.get(ranked.getLast()).mood = Mood.ANSWERING;
+                front.awaitReady(2);
+
+                return front.send(query.get()).body().startsWith(ranked.getLast()) && first.calls.get() == calls;
+            }
+        });
     }
 
     @Test
