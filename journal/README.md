@@ -75,7 +75,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Thirty minutes at 400](proof-at-400.md) | Disks stay level and no answer was wrong, but waits are six times a bare server's, and losing 60% overloads the fleet. |
 | [Gateway shares](gateway-shares.md) | A gateway host that talks to 400 replicas stalls, so the coordinator deals each gateway a part, in proportion to its rate. |
 | [Links](links.md) | One framed connection carries all of a gateway's calls to a replica, and a poll beside each proves its tip. |
-| [Gateway cores](gateway-cores.md) | Most of what a request costs a gateway is packets and wake-ups, and each further thread adds to both. |
+| [Gateway cores](gateway-cores.md) | Half of what a request costs a gateway is the kernel, and each further thread makes it dearer, so the default is two to four. |
+| [Gateway overload](gateway-overload.md) | A gateway measures how far each replica is behind, and sends extra attempts only to those that keep up. |
 | [JSON-RPC](json-rpc.md) | Limits are counts and not times, so each reply is a function of the request and the tip. Its searches are **replaced** by [log searches](log-searches.md). |
 | [Log searches](log-searches.md) | A filter that the feed computes took a sparse search from 24 to 4.8 ms, and a wrong bloom hides nothing. |
 | [Streams and subscriptions](following-the-chain.md) | They are series of stateless turns, so any replica can take the next, and a slow client holds no snapshot. |
