@@ -82,7 +82,15 @@ But 20 filters that each pass one absent key in 200 would send 1.2% of all reque
 
 ## Against nginx
 
-NGINX
+Each had one core of the eight-core machine, in front of four replicas on loopback, with uniform keys that the cache cannot help. These are thousands of requests a second, in three alternating rounds:
+
+| Connections | Gateway | nginx 1.22 as a proxy | Ratio |
+| --- | --- | --- | --- |
+| 512 | 30, 31, 34 | 16, 15, 19 | 1.9, 2.0, 1.8 |
+| 32 | 27, 28, 26 | 15, 19, 24 | 1.9, 1.4, 1.1 |
+
+The goal of twice nginx is just missed with many connections. With few it is far off: those clients wait for proofs and ticks, and nginx does better with fewer sockets. Earlier comparisons used only 512, which flatters the gateway.
+The kernel has 48% of the gateway's time at that rate.
 
 ## Density
 

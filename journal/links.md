@@ -104,7 +104,7 @@ second replica fetch the same history. A replica that has answered a later call 
 **That a search from a random place is a fair draw.** It gives the replica after a run of unusable ones all of their calls, and forty newcomers sort next to each other.
 
 **That one thread is best at 10,000 requests a second.** A second thread adds wake-ups, and on a large machine one passes 40,000. But with 18 gateways and 400 replicas on small virtual machines, one
-loop saturated on the slower hosts, where even `/health/live` took 29 ms. With routing by key, nearly every call there has a packet of its own. The default stays one thread for each core.
+loop saturated on the slower hosts, where even `/health/live` took 29 ms. With routing by key, nearly every call there has a packet of its own. The default stayed one thread for each core, until [more were found to cost more](gateway-cores.md#threads).
 
 **That a gateway can link to every replica of a large fleet.** Among 400 small virtual machines, a gateway with 400 links took over 25 ms for 8 to 42% of even cached requests for the tip, since
 all of its host's packets stalled, polls included. More threads did not help. With links to 100 it was 0.23%. So large fleets give each gateway a share.
