@@ -38,7 +38,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | --- | --- |
 | [The feed](feed.md) | Any number of feeds take posts, keep no state but their files, and wait for neither a replica nor the archive. |
 | [Pushing blocks](pushing-blocks.md) | New blocks go down four striped trees at one pace, and a fork's repeated payments go as references. |
-| [Pushing while posting](pushing-while-posting.md) | A block spreads from its first bytes, which cuts tip lag by a third and pays for a slower pace. Overlapping a fork's posts lost. |
+| [Pushing while posting](pushing-while-posting.md) | A block spreads from its first bytes, which pays for half the pace at the same tip lag. Overlapping a fork's posts lost. |
 | [Spreading blocks](spreading-blocks.md) | A pull mesh beat trees in a simulator. It now only repairs, and is otherwise **replaced** by [pushing](pushing-blocks.md). |
 | [Pacing blocks](pacing-blocks.md) | A hypervisor stops a small machine while a block arrives, and only pacing helps. Each replica's own pace is **replaced** by [the feed's](pushing-blocks.md). |
 

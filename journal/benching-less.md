@@ -33,4 +33,6 @@ It stays for a sick machine in a small fleet, which would otherwise cost every b
 
 Two bounds stop the feedback. No more than the last few, 5% or one, are kept out once they have caught up. And one of two replicas is half the fleet, so it gets the long grace of 1.6 s.
 
+On the same 40 real machines, 99.6% were serving with the rule of two in a row, in two runs that also had [the early push](pushing-while-posting.md). On 40 others it was 99.7% over 18 minutes.
+
 The run of 400 left no logs to confirm the cause there, and the hosts of four replicas were lost during it, which may be up to a point of its 1.8.
