@@ -74,6 +74,7 @@ pushing a block while it is still being posted had just made room for this.
 | One sync at a block's end, in place of one every 2 MiB | Groups: a quarter fewer late attempts at 42 MB/s, and nothing clear at 28. A sync every 512 KiB changed nothing | no |
 | Parts uploaded at 20 MB/s, and synced every 1 MiB | Groups: no difference | no |
 | Sealed blocks dropped from the page cache (`9076027`) | Harmful; see below | no |
+| Hedges after 1.5 or 1.25 medians, or to a non-owner when the other owner is silent | One gateway changed its rule every second for 275 s: p99 11.5 ms as it is, and 13.8 to 16.8 with the others | no |
 | A lease in place of polls, at two gateways of four | p99 11.1 and 12.5 ms, against 10.0 and 11.6. A cached answer's median stayed at a round trip | for other reasons |
 | 1, 2, 3 and 6 gateway threads at 9,000 requests/s, sharing their links | p99 32, 13 to 16, 9 to 13 and 25 ms, in different minutes | 2 to 4 |
 
