@@ -1,6 +1,7 @@
 # Many replicas leaving and coming
 
-Outcome: on 40 real machines with seven copies, killing 60% for 20 s no longer fails a request.
+Outcome: on 40 real machines with seven copies, which stand in for 400, losing 60% at once fails no request, and the worst p99 is 154 ms against a
+target of 300. With the two copies that 40 replicas really keep, it still fails some for 5 s, and the tip can stand for 18 s.
 
 ## The problem
 
@@ -8,10 +9,10 @@ At [400 replicas](proof-at-400.md), killing 60% for 20 s failed 22% of requests,
 a tenth failed 9,081. Nobody had traced either.
 
 All runs below had 40 one-core replicas at 450 requests/s each, two gateways, 25 MB blocks with forks, SeaweedFS on seven one-core hosts, and
-five to seven minutes of history. Each host logged its threads' processor time and its metrics every 3 s. Each row is one run.
+up to eight minutes of history. Each host logged its threads' processor time and its metrics every 3 s. Each row is one run.
 
 Forty replicas keep two copies, so losing 60% leaves 36% of shards with no owner. Four hundred keep eight, and leave 1.7%. To get that on 40, some
-builds had cells of 5 replicas in place of 50. That gave seven copies and 1.7% too, but each replica cuts ten times the share that it would among 400.
+builds had cells of 5 replicas in place of 50. That gave seven copies and 1.7% too, but each replica cuts about ten times the share that it would among 400.
 
 ## What the trace showed
 
@@ -72,3 +73,44 @@ ownership in the log. Having no grace is simpler, but makes 60% of the listed ow
 The gateway changed in the same hour: [shares, a slow start, budgeted retries, and longer pauses for a full core](gateway-shares.md). The runs do not
 tell those apart from these.
 
+## Results
+
+One of the two client hosts was short of processor time in all runs but the first, so each wait is given for both clients, and in brackets for the other alone.
+No answer was wrong or stale. `tipfleet check` was not run on these, so the time limits of P3 and P4 were not judged.
+
+| Build | Copies | Fault | Failed | Worst 10 s p99, ms | Tip lag p50; longest, s |
+| --- | --- | --- | --- | --- | --- |
+| `820f95a` | 2 | none | 0 | 37 | 0.86; 1.7 |
+| | | a tenth replaced | 0 | 34 | 0.80; 3.5 |
+| | | 60% dead for 20 s | **16,487**, until they returned | infinite | 2.7; 5.0 |
+| `0ba7902`: stand-ins and pacing | 7 | none | 0 | 93 | 0.90; 1.3 |
+| | | a tenth replaced | 0 | 219 (38 in 5 s) | 1.0; 2.2 |
+| | | 60% dead for 20 s | 0 | 453 | 4.3; 7.8 |
+| `570ef9a`: no rehearsal, pushes kept | 2 | none | 0 | 142 | 0.58; 1.2 |
+| | | a tenth replaced | 0 | 214 | 0.75; 1.7 |
+| | | 60% dead for 20 s, in a fork of five blocks | **479** | 2,671 | **11; 16** |
+| `4b7e8f4` | 7 | none | 0 | 246 (30) | 0.73; 2.6 |
+| | | 60% dead for 20 s, before anything was sealed, and their return | 0 | 144 (51) | 1.1; 2.6 |
+| | | a tenth lost for good | 0 | 232 (35) | 0.76; 2.1 |
+| | | 60% lost for good, and the two minutes after | 0 | 154 (112) | 1.2; 3.8 |
+
+The 9,081 failures of a replaced tenth did not show at 40, before or after. The likely cause is the archive, which 379 replicas asked for their moved shards at once
+while 40 fetched their balances and their windows, but that was not seen. A p99 of 25 ms with a tenth lost is missed, as it is here with no fault.
+
+| A start | Target | Measured |
+| --- | --- | --- |
+| 24 replicas that return together after 20 s serve after | | 16 to 41 s |
+| Four new replicas serve after, at `570ef9a` | 50 s | 35, 51, 67 and 68 s |
+| They hold their share after | 90 s | not by then; they got 2 MB/s |
+| All 40 wiped under load, until the first answers | | 110 s |
+
+Three later changes aim at those, and were not timed on new replicas: no block is fetched twice for having queued, first copies come at 10 MB/s or more,
+and balances are not paced when no replica serves. A full disk of 7 GB cannot arrive in 90 s at the 50 MB/s that these machines take.
+
+## What is left
+
+- **Imports do not come first on a full core.** In the run with the fork, the relay's thread got 5% of the core for 9 s, and took 5 to 9 MB/s. It runs at a
+  low priority, which a process cannot raise, and holding queries to 40% of the core does nothing when they take 10%. The backlog then drained at the push's pace of 22 MB/s.
+- **Replicas that are catching up are leaves in every tree**, so each survivor has ten children in place of four until they serve.
+- **Only calculated for 400:** ranking takes 5 ms, and runs only when the set of names changes. The 17 ownerless shards draw about 580 searches a second, and their
+  stand-ins each need one download of about 40 MB. Each survivor opens some 20 links to owners in other cells, which these machines may delay by seconds in a fleet that large.
