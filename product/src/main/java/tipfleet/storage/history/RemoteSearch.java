@@ -30,8 +30,8 @@ final class RemoteSearch {
     private static final int ARCHIVE_SEARCHES_AT_ONCE = 32;
 
     /**
-     * While the parts that they read are being downloaded. If a whole fleet filled the archive's queues with searches, its
-     * downloads would wait there too, and the searches would never end.
+     * While the parts that they read are being downloaded, or sealing is overdue. If a whole fleet filled the archive's queues
+     * with searches, those transfers would wait there too. An unsealed window then evicts more, which makes more searches.
      */
     private static final int ARCHIVE_SEARCHES_BESIDE_REPAIR = 4;
 

@@ -28,6 +28,7 @@ final class SegmentSealer {
     private final DutyCycle pace;
     private @Nullable SealingJob job;
     private volatile @Nullable Shards shards;
+    private volatile boolean overdue;
 
     SegmentSealer(RunPolicy policy, Archive archive, WindowBlocks blocks, SealingJob.Tools tools, DiskBudget budget) {
         this.policy = policy;
@@ -44,6 +45,11 @@ final class SegmentSealer {
         return catalog.top() == null ? shards : catalog.shards();
     }
 
+    /** Whether a second segment is complete before the first is sealed. Any thread may ask. */
+    boolean isOverdue() {
+        return overdue;
+    }
+
     /**
      * Takes one step with the first segment of the window, which lies above that catalog.
      *
@@ -51,6 +57,8 @@ final class SegmentSealer {
      */
     TaskStep step(Catalog catalog, List<Settled> window, Duties duties) throws IOException {
         Segment segment = policy.firstSegment(window);
+        overdue = segment != null
+                && policy.firstSegment(window.subList(segment.entries().size(), window.size())) != null;
         if (segment == null || !duties.areKnown()) {
             job = null;
             return TaskStep.IDLE;
@@ -62,8 +70,7 @@ final class SegmentSealer {
                     new SegmentSource(segment, salted, policy, duties.isShared(), blocks, tools.files(), pace);
             job = new SealingJob(runs, salted, source, cut -> catalog.with(segment, salted, cut), tools);
         }
-        boolean urgent = budget.cacheLimitBytes() == 0
-                || policy.firstSegment(window.subList(segment.entries().size(), window.size())) != null;
+        boolean urgent = overdue || budget.cacheLimitBytes() == 0;
         pace.setShare(tools.timing().paced() && !urgent ? CORE_SHARE : 1);
         if (job.build(duties) || (!job.isSealed() && job.await(LONGEST_POLL_NANOS))) {
             return TaskStep.WORKED;
