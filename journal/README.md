@@ -50,7 +50,8 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Sharing history](sharing-history.md) | Owners cut history into sorted runs and a catalog seals them, so a replica's disk is a bounded cache. |
 | [Faults at the seam](seam-faults.md) | Pauses at any step found two ways to lose sight of history. A backup of a live archive holds off collection. |
 | [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |
-| [Many replicas leaving and coming](churn.md) | Ownerless shards had filled the archive, and replicas that returned fetched blocks twice. Cells, stand-ins and paced repair ended the collapse. |
+| [Many replicas leaving and coming](churn.md) | Ownerless shards had filled the archive, and replicas that returned fetched blocks twice. Cells, stand-ins and paced repair ended the collapse at 40. |
+| [When history outgrows the disks](outgrown-disks.md) | Answers stayed right, but searches filled the archive and starved sealing. They now give way to it. |
 | [The second block file](block-file-2.md) | A full block went from 24.54 to 19.65 MB and gained transfers, at about the same cost. |
 | [The first block file](block-file-and-store.md) | The feed indexes a block once, and every read checks its bytes. Its layout is **replaced** by [the second](block-file-2.md), and its base by [runs](sharing-history.md). |
 | [The settled log](settled-log.md) | The coordinator numbers final blocks, and replicas keep the list. Rebuilding by replay is **replaced** by [starting from the archive](sharing-history.md). |

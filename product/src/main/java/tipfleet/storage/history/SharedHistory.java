@@ -74,7 +74,14 @@ public final class SharedHistory implements AutoCloseable {
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog, host.budget());
         refiller = new Refiller(tools, merger, refillPace);
-        remote = new RemoteSearch(local, archived, catalogs, timing, peers, () -> refiller.isUrgent() || sealer.isOverdue(), retention::isOutgrown);
+        remote = new RemoteSearch(
+                local,
+                archived,
+                catalogs,
+                timing,
+                peers,
+                () -> refiller.isUrgent() || sealer.isOverdue(),
+                retention::isOutgrown);
         scrubber = new ArchiveScrubber(
                 tools,
                 host.sealed(),
