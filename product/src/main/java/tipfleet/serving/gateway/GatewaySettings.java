@@ -34,11 +34,6 @@ public record GatewaySettings(
         return Math.min(cores, Math.clamp(cores / 3, 2, 4));
     }
 
-    public static GatewaySettings onLoopback(int port) {
-        return new GatewaySettings(
-                "127.0.0.1", port, 1, DEFAULT_CONNECTIONS, QueryLimits.DEFAULT.idleTimeout(), Duration.ZERO);
-    }
-
     Endpoint endpoint() {
         return new Endpoint(host, port);
     }

@@ -2,6 +2,7 @@ package tipfleet.serving.gateway;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,7 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
+import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 
@@ -39,7 +41,14 @@ public final class TestGateway implements AutoCloseable, TipProofs {
     public TestGateway(int threads, Network network, Supplier<TipId> tip, Endpoint... replicas) {
         this.tip = tip;
         loops = Transport.eventLoops("test-gateway", threads);
-        gateway = new Gateway(GatewaySettings.onLoopback(0), network, this, Gateway.Extensions.NONE, loops);
+        var settings = new GatewaySettings(
+                "127.0.0.1",
+                0,
+                1,
+                GatewaySettings.DEFAULT_CONNECTIONS,
+                QueryLimits.DEFAULT.idleTimeout(),
+                Duration.ZERO);
+        gateway = new Gateway(settings, network, this, Gateway.Extensions.NONE, loops);
         if (replicas.length > 0) {
             gateway.setReplicas(List.of(replicas));
         }
