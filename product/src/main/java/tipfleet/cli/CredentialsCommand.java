@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tipfleet.runtime.authority.ClusterFolder;
-import tipfleet.runtime.authority.Holder;
+import tipfleet.runtime.authority.CredentialHolder;
 import tipfleet.runtime.net.CredentialRole;
 import tipfleet.runtime.os.SetupException;
 
@@ -36,7 +36,7 @@ final class CredentialsCommand {
         ClusterFolder cluster = options.open();
         String row = "%-24s  %-12s  %-10s  %s%n";
         System.out.printf(row, "NAME", "ROLE", "EXPIRES", "HOST");
-        for (Holder holder : cluster.holders()) {
+        for (CredentialHolder holder : cluster.holders()) {
             LocalDate expiry = LocalDate.ofInstant(cluster.expiry(holder), ZoneOffset.UTC);
             System.out.printf(row, holder.name(), holder.role(), expiry, requireNonNullElse(holder.host(), "any"));
         }
@@ -54,14 +54,14 @@ final class CredentialsCommand {
             @Parameters(paramLabel = "NAME", description = "The new folder's name.") String name)
             throws IOException, GeneralSecurityException {
         ClusterFolder cluster = options.open();
-        Holder holder = new Holder(name, role, null);
-        List<Holder> before = cluster.holders();
+        CredentialHolder holder = new CredentialHolder(name, role, null);
+        List<CredentialHolder> before = cluster.holders();
         if (before.stream().anyMatch(other -> other.name().equals(name))) {
             throw new SetupException("there are credentials named " + name + " already");
         }
         cluster.issue(holder);
         cluster.save();
-        for (Holder sibling : before) {
+        for (CredentialHolder sibling : before) {
             for (String file : List.of(role + ".conf", Deployment.ARCHIVE_KEYS)) {
                 Path source = cluster.folder(sibling).resolve(file);
                 if (sibling.role() == role

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.authority.ClusterFolder;
-import tipfleet.runtime.authority.Holder;
+import tipfleet.runtime.authority.CredentialHolder;
 import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.net.CredentialRole;
 import tipfleet.runtime.net.Hosts;
@@ -50,15 +50,17 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
     void writeTo(ClusterFolder cluster) throws IOException, GeneralSecurityException {
         String keysFile = archive.credentialsFile();
         byte[] keys = keysFile == null ? new byte[0] : Files.readAllBytes(Path.of(keysFile));
-        coordinators.endpoints().forEach((id, node) -> cluster.issue(new Holder(id, COORDINATOR, node.host())));
-        feeds.forEach((id, node) -> cluster.issue(new Holder(id, FEED, node.host())));
+        coordinators
+                .endpoints()
+                .forEach((id, node) -> cluster.issue(new CredentialHolder(id, COORDINATOR, node.host())));
+        feeds.forEach((id, node) -> cluster.issue(new CredentialHolder(id, FEED, node.host())));
         for (CredentialRole role : CredentialRole.values()) {
             if (!NAMED.contains(role) && cluster.holders().stream().noneMatch(holder -> holder.role() == role)) {
-                cluster.issue(new Holder(role.toString(), role, null));
+                cluster.issue(new CredentialHolder(role.toString(), role, null));
             }
         }
         cluster.save();
-        for (Holder holder : cluster.holders()) {
+        for (CredentialHolder holder : cluster.holders()) {
             List<String> settings = settings(holder);
             if (settings.contains("archive-credentials=" + ARCHIVE_KEYS)) {
                 DurableFiles.writePrivate(cluster.folder(holder).resolve(ARCHIVE_KEYS), keys);
@@ -83,7 +85,7 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
         DurableFiles.write(file, (String.join("\n", lines) + "\n").getBytes(UTF_8));
     }
 
-    private List<String> settings(Holder holder) {
+    private List<String> settings(CredentialHolder holder) {
         String seats = "coordinators=" + coordinators;
         return switch (holder.role()) {
             case COORDINATOR -> named(holder, coordinators.endpoints());
@@ -98,7 +100,7 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
         };
     }
 
-    private List<String> named(Holder holder, Map<String, Endpoint> nodes) {
+    private List<String> named(CredentialHolder holder, Map<String, Endpoint> nodes) {
         Endpoint node = nodes.get(holder.name());
         if (node == null) {
             return List.of();
@@ -108,7 +110,7 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
         return settings;
     }
 
-    private List<String> node(Holder holder, int port) {
+    private List<String> node(CredentialHolder holder, int port) {
         List<String> settings = new ArrayList<>(List.of(
                 "host=0.0.0.0",
                 "port=" + port,

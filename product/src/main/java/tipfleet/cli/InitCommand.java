@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tipfleet.runtime.authority.ClusterFolder;
-import tipfleet.runtime.authority.Holder;
+import tipfleet.runtime.authority.CredentialHolder;
 import tipfleet.runtime.net.CredentialRole;
 import tipfleet.runtime.os.SetupException;
 
@@ -58,8 +58,8 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
         if (hosts != null) {
-            List<Holder> holders = hosts.stream()
-                    .map(host -> new Holder(host, CredentialRole.ANY, host))
+            List<CredentialHolder> holders = hosts.stream()
+                    .map(host -> new CredentialHolder(host, CredentialRole.ANY, host))
                     .toList();
             ClusterFolder cluster = ClusterFolder.openOrCreate(dir);
             holders.forEach(cluster::issue);
@@ -77,7 +77,7 @@ final class InitCommand implements Callable<Integer> {
         ClusterFolder cluster = ClusterFolder.openOrCreate(dir);
         deployment.writeTo(cluster);
         System.out.println("Each of these folders is ready for its hosts, where `scripts/install FOLDER` starts it:");
-        for (Holder holder : cluster.holders()) {
+        for (CredentialHolder holder : cluster.holders()) {
             String where = holder.host() == null ? "any " + holder.role() : holder.host();
             System.out.printf("  %-40s %s%n", cluster.folder(holder), where);
         }

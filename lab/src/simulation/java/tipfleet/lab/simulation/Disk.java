@@ -8,7 +8,7 @@ import java.util.Set;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.StampedChain;
-import tipfleet.protocol.replica.Stock;
+import tipfleet.protocol.replica.StoreContents;
 
 /** A replica's store: block files over a base that only grows, and an archive of abandoned blocks. */
 final class Disk {
@@ -22,8 +22,8 @@ final class Disk {
     long applied;
     StampedChain newestHeard = StampedChain.EMPTY;
 
-    Stock stock(List<Settled> unapplied) {
-        return new Stock(applied, unapplied, Set.copyOf(files), List.copyOf(owed), newestHeard.chain());
+    StoreContents contents(List<Settled> unapplied) {
+        return new StoreContents(applied, unapplied, Set.copyOf(files), List.copyOf(owed), newestHeard.chain());
     }
 
     void sync(BlockInfo block) {

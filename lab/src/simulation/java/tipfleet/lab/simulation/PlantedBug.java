@@ -54,7 +54,7 @@ enum PlantedBug {
     GATEWAY_DOES_NOT_WAIT_FOR_ITS_POLL(
             "P2", new Edit("lab.simulation.GatewayHost", "proved != null && answer instanceof", "answer instanceof")),
     NAMED_TIP_TAKEN_FOR_THE_LAST_CHOICE(
-            "P2", replica("Standing", "Confirmed(tips.get(index))", "Confirmed(tips.getLast())")),
+            "P2", replica("ServingState", "Confirmed(tips.get(index))", "Confirmed(tips.getLast())")),
     TIP_ANNOUNCED_BEFORE_IT_IS_PROVED(
             "P2",
             leader(
@@ -88,7 +88,7 @@ enum PlantedBug {
     NEW_LEADER_LEAVES_A_CHOICE_UNSTARTED(
             "P4", leader("TipChange", "log.state().isStarted() ?", "log.chain().tip() != null ?")),
     ONLY_REPLICAS_COUNT_AS_COPIES(
-            "P4", leader("Census", "long heldByOne = live.heldBy(1);", "long heldByOne = durable;")),
+            "P4", leader("HoldingCounts", "long heldByOne = live.heldBy(1);", "long heldByOne = durable;")),
     TIP_WAITS_FOR_AN_ABSENT_ARCHIVE(
             "P4", new Edit("protocol.Timing", "RECORD_PATIENCE = 250", "RECORD_PATIENCE = 25_000")),
     REFUSING_EVERYTHING(

@@ -12,8 +12,8 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.ReplicaSession;
+import tipfleet.protocol.replica.ServingState;
 import tipfleet.protocol.replica.SessionEffects;
-import tipfleet.protocol.replica.Standing;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.Roster;
 
@@ -31,7 +31,7 @@ final class ReplicaHost extends Host implements SessionEffects {
     private final World world;
     private final WitnessLinks neighbours;
     private final List<Runnable> deathWatchers = new ArrayList<>();
-    private Standing standing = Standing.AT_START;
+    private ServingState standing = ServingState.AT_START;
     private Roster roster = Roster.EMPTY;
     private int benchings;
     private StampedChain toStore;
@@ -127,7 +127,7 @@ final class ReplicaHost extends Host implements SessionEffects {
     }
 
     @Override
-    public void standingChanged(Standing next) {
+    public void standingChanged(ServingState next) {
         scheduler.trace(() -> name + " at " + clock() + " has " + next);
         next.tips().stream()
                 .filter(tip -> !standing.tips().contains(tip))

@@ -48,7 +48,7 @@ final class SimulatedImporter {
     }
 
     void plan() {
-        ImportPlan plan = ImportPlan.of(chain, disk.stock(unapplied), world.setup.limits());
+        ImportPlan plan = ImportPlan.of(chain, disk.contents(unapplied), world.setup.limits());
         unapplied = plan.unapplied();
         for (BlockInfo block : plan.discard()) {
             disk.files.remove(block);

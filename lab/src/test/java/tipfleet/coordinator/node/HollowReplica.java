@@ -20,8 +20,8 @@ import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.ReplicaSession;
+import tipfleet.protocol.replica.ServingState;
 import tipfleet.protocol.replica.SessionEffects;
-import tipfleet.protocol.replica.Standing;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.control.Seats;
@@ -35,7 +35,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     volatile long slowestImportNanos = 150 * Timing.MILLISECOND;
 
     final String id;
-    volatile Standing standing = Standing.AT_START;
+    volatile ServingState standing = ServingState.AT_START;
     volatile Sources sources = Sources.NONE;
     /** It neither speaks nor listens, and its sockets stay open. */
     volatile boolean silent;
@@ -101,7 +101,7 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     }
 
     @Override
-    public void standingChanged(Standing next) {
+    public void standingChanged(ServingState next) {
         long now = MonotonicClock.nanos();
         if (standing.refusal() == null && next.refusal() != null) {
             refusingSince = now;

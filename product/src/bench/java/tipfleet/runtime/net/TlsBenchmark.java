@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import tipfleet.runtime.authority.ClusterFolder;
-import tipfleet.runtime.authority.Holder;
+import tipfleet.runtime.authority.CredentialHolder;
 import tipfleet.runtime.os.Folders;
 import tipfleet.testing.CpuCost;
 
@@ -23,7 +23,7 @@ final class TlsBenchmark {
         Path folder = Path.of(args[0]);
         if (Files.notExists(folder)) {
             ClusterFolder cluster = ClusterFolder.openOrCreate(folder);
-            cluster.issue(new Holder("replica", CredentialRole.REPLICA, null));
+            cluster.issue(new CredentialHolder("replica", CredentialRole.REPLICA, null));
             cluster.save();
             return;
         }

@@ -57,8 +57,8 @@ final class CoordinatorHost implements Replication.Listener {
     private final TipPolls polls;
     private final GrantedLeases leases;
     private final SourcePlanner planner;
-    private final Traffic traffic;
-    private final Audience audience;
+    private final NodeCounters counters;
+    private final ReachableReplicas reachable;
     private final Map<Command.Drain, CompletableFuture<Outcome>> drains = new HashMap<>();
     private volatile @Nullable Long leadingTerm;
 
@@ -76,14 +76,14 @@ final class CoordinatorHost implements Replication.Listener {
             Policy policy,
             Group group,
             RaftMember.Host raft,
-            Traffic traffic)
+            NodeCounters counters)
             throws IOException {
         this.thread = new ExecutorThread(loop);
-        this.traffic = traffic;
+        this.counters = counters;
         this.coordinator = new Coordinator(policy, new LogEffects());
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
-        this.planner = new SourcePlanner(coordinator, thread, planning, traffic.openLinks::sum);
-        this.audience = new Audience(traffic::workingReplicaLinks, traffic::replicasHeardSince);
+        this.planner = new SourcePlanner(coordinator, thread, planning, counters.openLinks::sum);
+        this.reachable = new ReachableReplicas(counters::workingReplicaLinks, counters::replicasHeardSince);
         this.replication = new Replication(group, raft, this);
         this.polls = polls;
         this.leases = new GrantedLeases(loop, polls, group.peers().isEmpty(), replication::pollAnswer);
@@ -147,7 +147,7 @@ final class CoordinatorHost implements Replication.Listener {
     public void elected(long term) {
         post(now -> {
             leadingTerm = term;
-            traffic.elections.increment();
+            counters.elections.increment();
             coordinator.elected(term);
             LOG.info("leading in term {}", Terms.text(term));
         });
@@ -181,7 +181,7 @@ final class CoordinatorHost implements Replication.Listener {
 
     @Override
     public Reach reach() {
-        return new Reach(audience.size(), traffic.hearsFeed());
+        return new Reach(reachable.size(), counters.hearsFeed());
     }
 
     @Override
@@ -238,26 +238,26 @@ final class CoordinatorHost implements Replication.Listener {
     }
 
     private void pacePolls() {
-        traffic.pollPacing.endWindow(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+        counters.pollPacing.endWindow(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
         thread.schedule(this::pacePolls, PollPacing.WINDOW);
     }
 
     private void lookAtAudience() {
         leaderKnownAt = member().leader().isPresent() ? thread.nanos() : leaderKnownAt;
-        audience.look(leadingTerm != null, thread.nanos());
-        thread.schedule(this::lookAtAudience, Audience.LOOK_INTERVAL);
+        reachable.look(leadingTerm != null, thread.nanos());
+        thread.schedule(this::lookAtAudience, ReachableReplicas.LOOK_INTERVAL);
     }
 
     private final class LogEffects implements Effects {
         @Override
         public void propose(long term, Command command) {
-            traffic.proposals.increment();
+            counters.proposals.increment();
             replication.propose(term, command);
         }
 
         @Override
         public void startRound(long term, long round) {
-            traffic.rounds.increment();
+            counters.rounds.increment();
             replication.confirm(term, round);
         }
 

@@ -31,12 +31,12 @@ final class CoordinatorMetrics {
     }
 
     static PrometheusRegistry register(
-            FleetReporter reporter, RaftMember member, Traffic traffic, GrantedLeases leases) {
+            FleetReporter reporter, RaftMember member, NodeCounters counters, GrantedLeases leases) {
         CoordinatorMetrics metrics = new CoordinatorMetrics(reporter);
         metrics.chain();
         metrics.replicas();
         metrics.cluster(member);
-        metrics.work(traffic);
+        metrics.work(counters);
         Metrics.gauge(
                 metrics.registry,
                 "tipfleet_coordinator_tip_leases",
@@ -158,41 +158,41 @@ final class CoordinatorMetrics {
                         .count());
     }
 
-    private void work(Traffic traffic) {
+    private void work(NodeCounters counters) {
         Metrics.gauge(
-                registry, "tipfleet_coordinator_links", "Open links from replicas and feeds.", traffic.openLinks::sum);
+                registry, "tipfleet_coordinator_links", "Open links from replicas and feeds.", counters.openLinks::sum);
         Metrics.counter(
                 registry,
                 "tipfleet_coordinator_received_messages_total",
                 "Messages from replicas and feeds.",
-                traffic.received::sum);
+                counters.received::sum);
         Metrics.counter(
                 registry,
                 "tipfleet_coordinator_sent_messages_total",
                 "Messages to replicas and feeds.",
-                traffic.sent::sum);
-        Metrics.counter(registry, "tipfleet_coordinator_polls_total", "Polls answered.", traffic.polls::sum);
+                counters.sent::sum);
+        Metrics.counter(registry, "tipfleet_coordinator_polls_total", "Polls answered.", counters.polls::sum);
         GaugeWithCallback.builder()
                 .name("tipfleet_coordinator_poll_spacing_seconds")
                 .help("How far apart this node asks fronts to keep their polls. A read waits half of that on average.")
                 .labelNames("front")
                 .callback(gauge -> {
-                    gauge.call(traffic.pollPacing.gateways.spacingNanos() / 1e9, "gateway");
-                    gauge.call(traffic.pollPacing.replicas.spacingNanos() / 1e9, "replica");
+                    gauge.call(counters.pollPacing.gateways.spacingNanos() / 1e9, "gateway");
+                    gauge.call(counters.pollPacing.replicas.spacingNanos() / 1e9, "replica");
                 })
                 .register(registry);
         Metrics.counter(
-                registry, "tipfleet_coordinator_quorum_rounds_total", "Quorum rounds begun.", traffic.rounds::sum);
+                registry, "tipfleet_coordinator_quorum_rounds_total", "Quorum rounds begun.", counters.rounds::sum);
         Metrics.counter(
                 registry,
                 "tipfleet_coordinator_proposals_total",
                 "Commands proposed to the log.",
-                traffic.proposals::sum);
+                counters.proposals::sum);
         Metrics.counter(
                 registry,
                 "tipfleet_coordinator_elections_won_total",
                 "Terms that this node has led.",
-                traffic.elections::sum);
+                counters.elections::sum);
     }
 
     private void gauge(String name, String help, ToDoubleFunction<FleetStatus> value) {

@@ -73,8 +73,8 @@ public final class CoordinatorNode implements AutoCloseable {
         ExecutorService planning = resources.add(Executors.newSingleThreadExecutor(LowPriority.threads("plan", 5)));
         TaskThread logThread = logThread();
         EventLoop peerLoop = stoppedAtClose(Transport.eventLoops("peers", 1)).next();
-        Traffic traffic = new Traffic();
-        EventLoopGroup fleetLoops = stoppedAtClose(SpillingLoops.create("fleet", traffic.openLinks::sum));
+        NodeCounters counters = new NodeCounters();
+        EventLoopGroup fleetLoops = stoppedAtClose(SpillingLoops.create("fleet", counters.openLinks::sum));
         EventLoop fleetLoop = fleetLoops.next();
 
         PeerLinks peers = new PeerLinks(network, peerLoop, group, moves);
@@ -89,14 +89,15 @@ public final class CoordinatorNode implements AutoCloseable {
                 new Random(),
                 InstantSource.system());
         TipPolls polls = resources.add(TipPolls.start(network, fleetLoop, settings.seats()));
-        CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, polls, settings.policy(), group, raft, traffic);
+        CoordinatorHost host =
+                new CoordinatorHost(fleetLoop, planning, polls, settings.policy(), group, raft, counters);
         member = host.member();
-        FleetLinks links = new FleetLinks(host, moves.book(), traffic);
+        FleetLinks links = new FleetLinks(host, moves.book(), counters);
         moves.onChange(links::announceMoves);
 
         ApiClient api = resources.add(network.apiClient());
         FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api);
-        PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, traffic, host.leases());
+        PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, counters, host.leases());
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
         new AdminRoutes(host, moves, reporter, api, archive)

@@ -37,7 +37,7 @@ final class FleetLinks {
     private final CoordinatorHost host;
     private final Coordinator coordinator;
     private final AddressBook book;
-    private final Traffic traffic;
+    private final NodeCounters counters;
     private final PollResponder replicaPolls;
     private final PollResponder gatewayPolls;
     private final Gateways gateways = new Gateways();
@@ -45,15 +45,15 @@ final class FleetLinks {
     private final Replicas replicas = new Replicas();
     private final Feeds feeds = new Feeds();
 
-    FleetLinks(CoordinatorHost host, AddressBook book, Traffic traffic) {
+    FleetLinks(CoordinatorHost host, AddressBook book, NodeCounters counters) {
         this.host = host;
         this.coordinator = host.coordinator();
         this.book = book;
-        this.traffic = traffic;
+        this.counters = counters;
         String self = host.member().group().self();
-        PollPacing pacing = traffic.pollPacing;
-        this.replicaPolls = new PollResponder(self, host.leases(), host::isLeading, book, traffic, pacing.replicas);
-        this.gatewayPolls = new PollResponder(self, host.leases(), host::isLeading, book, traffic, pacing.gateways);
+        PollPacing pacing = counters.pollPacing;
+        this.replicaPolls = new PollResponder(self, host.leases(), host::isLeading, book, counters, pacing.replicas);
+        this.gatewayPolls = new PollResponder(self, host.leases(), host::isLeading, book, counters, pacing.gateways);
     }
 
     List<Service.Offer<?, ?>> offers() {
@@ -90,7 +90,7 @@ final class FleetLinks {
 
             @Override
             public void send(M message) {
-                traffic.sent.increment();
+                counters.sent.increment();
                 link.send(wrap(message, List.of()));
             }
         }
@@ -107,20 +107,20 @@ final class FleetLinks {
         public void opened(Link<D> link) {
             Connection connection = new Connection(link);
             connections.put(link, connection);
-            traffic.openLinks.increment();
+            counters.openLinks.increment();
             link.send(wrap(null, book.moves()));
             onOpened(connection);
         }
 
         @Override
         public void received(Link<D> link, U message) {
-            traffic.received.increment();
+            counters.received.increment();
             onReceived(Objects.requireNonNull(connections.get(link)), message);
         }
 
         @Override
         public void closed(Link<D> link) {
-            traffic.openLinks.decrement();
+            counters.openLinks.decrement();
             onClosed(Objects.requireNonNull(connections.remove(link)));
         }
 
@@ -138,7 +138,7 @@ final class FleetLinks {
 
         @Override
         void onOpened(Connection connection) {
-            traffic.replicasHeardAt.put(connection.link, connection.heardAt);
+            counters.replicasHeardAt.put(connection.link, connection.heardAt);
             host.post(now -> coordinator.replicaLinkOpened(connection, now));
         }
 
@@ -162,7 +162,7 @@ final class FleetLinks {
 
         @Override
         void onClosed(Connection connection) {
-            traffic.replicasHeardAt.remove(connection.link);
+            counters.replicasHeardAt.remove(connection.link);
             host.post(now -> coordinator.replicaLinkClosed(connection));
         }
     }
@@ -226,7 +226,7 @@ final class FleetLinks {
 
         @Override
         void onReceived(Connection connection, FromFeed message) {
-            traffic.heardFeed();
+            counters.heardFeed();
             host.post(now -> coordinator.fromFeed(connection, message, now));
         }
 

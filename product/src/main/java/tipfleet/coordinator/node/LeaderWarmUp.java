@@ -24,8 +24,8 @@ import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.ReplicaSession;
+import tipfleet.protocol.replica.ServingState;
 import tipfleet.protocol.replica.SessionEffects;
-import tipfleet.protocol.replica.Standing;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.control.Downlink.ForFeed;
@@ -165,7 +165,7 @@ final class LeaderWarmUp implements Effects {
         public void rosterChanged(Roster roster) {}
 
         @Override
-        public void standingChanged(Standing standing) {}
+        public void standingChanged(ServingState standing) {}
 
         @Override
         public void tipWasLost(Tip tip) {}

@@ -24,7 +24,7 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
     private final GrantedLeases leases;
     private final BooleanSupplier leading;
     private final AddressBook book;
-    private final Traffic traffic;
+    private final NodeCounters counters;
     private final PollPacing.Fronts pacing;
     private final Map<Link<ForPoller>, Front> fronts = new ConcurrentHashMap<>();
 
@@ -50,14 +50,14 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
             GrantedLeases leases,
             BooleanSupplier leading,
             AddressBook book,
-            Traffic traffic,
+            NodeCounters counters,
             PollPacing.Fronts pacing) {
         this.pacing = pacing;
         this.self = self;
         this.leases = leases;
         this.leading = leading;
         this.book = book;
-        this.traffic = traffic;
+        this.counters = counters;
     }
 
     @Override
@@ -68,7 +68,7 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
 
     @Override
     public void received(Link<ForPoller> link, Poll poll) {
-        traffic.polls.increment();
+        counters.polls.increment();
         Front front = Objects.requireNonNull(fronts.get(link));
         front.window = pacing.count(front.window);
         LeaseGrantor.Decision decision = leases.polled(front, poll);

@@ -7,7 +7,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BlockEncoder;
 import tipfleet.storage.relay.Deltas;
 import tipfleet.storage.relay.Relay;
-import tipfleet.storage.relay.Repeat;
+import tipfleet.storage.relay.RepeatedRange;
 
 /**
  * Pushes one block's chunks while it is being read and encoded, so it may be a block that is then refused. Belongs to one
@@ -44,7 +44,7 @@ final class BlockPush implements BlockEncoder.Listener, AutoCloseable {
 
     @Override
     public void transaction(Hash hash, int position, ByteBuffer fields) {
-        Repeat repeat = rivals.find(hash, position, fields);
+        RepeatedRange repeat = rivals.find(hash, position, fields);
         if (repeat != null) {
             deltas.add(repeat);
         }

@@ -21,7 +21,7 @@ import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.blockfile.EncodedTransaction;
 import tipfleet.storage.blockfile.Key;
-import tipfleet.storage.relay.Repeat;
+import tipfleet.storage.relay.RepeatedRange;
 
 /**
  * Finds the transactions of a new block that were served on another branch, and so are on every replica's disk. Belongs to
@@ -56,7 +56,7 @@ final class RepeatedPayments implements AutoCloseable {
 
     /** A payment may have another outcome on another branch, so its bytes are compared. */
     @Nullable
-    Repeat find(Hash hash, int position, ByteBuffer fields) {
+    RepeatedRange find(Hash hash, int position, ByteBuffer fields) {
         if (bases.isEmpty()) {
             return null;
         }
@@ -67,7 +67,7 @@ final class RepeatedPayments implements AutoCloseable {
                 EncodedTransaction earlier = base.index().transaction(key);
                 if (earlier != null && earlier.bytes().equals(fields)) {
                     Collections.swap(bases, 0, i);
-                    return new Repeat(position, fields.remaining(), base.block(), earlier.bytesPosition());
+                    return new RepeatedRange(position, fields.remaining(), base.block(), earlier.bytesPosition());
                 }
             }
         } catch (IOException | IndexOutOfBoundsException e) {

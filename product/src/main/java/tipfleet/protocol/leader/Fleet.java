@@ -27,9 +27,9 @@ final class Fleet {
     private final Replay log;
     private final RosterLog rosterLog;
 
-    private final Standstill standstill;
+    private final TipWaitAccounting tipWaits;
     private final Effects effects;
-    private final Census census;
+    private final HoldingCounts counts;
     private final Map<String, Member> members = new LinkedHashMap<>();
     /** Those that serve the last tip, and have said that they lack the choice that has not started yet. */
     private final Set<Member> unready = new LinkedHashSet<>();
@@ -41,16 +41,22 @@ final class Fleet {
     private long benchings;
     private long graceNanos;
 
-    Fleet(long electedAt, Census census, Replay log, RosterLog rosterLog, Standstill standstill, Effects effects) {
-        this.standstill = standstill;
+    Fleet(
+            long electedAt,
+            HoldingCounts counts,
+            Replay log,
+            RosterLog rosterLog,
+            TipWaitAccounting tipWaits,
+            Effects effects) {
+        this.tipWaits = tipWaits;
         this.log = log;
         this.rosterLog = rosterLog;
 
         this.effects = effects;
-        this.census = census;
+        this.counts = counts;
         this.paceKnownAt = electedAt + Timing.RENEWAL_INTERVAL;
         this.nextSweepAt = electedAt;
-        this.graceNanos = census.shortGraceNanos(Timing.SECOND);
+        this.graceNanos = counts.shortGraceNanos(Timing.SECOND);
         for (RosterEntry entry : log.state().roster().entries()) {
             if (entry.state() != GONE) {
                 add(new Member(entry, electedAt));
@@ -62,8 +68,8 @@ final class Fleet {
         return members.values();
     }
 
-    Census census() {
-        return census;
+    HoldingCounts counts() {
+        return counts;
     }
 
     Set<Member> unready() {
@@ -83,7 +89,7 @@ final class Fleet {
     Member add(Member member) {
         members.put(member.id, member);
         member.drained = log.state().isDrained(member.id);
-        census.recount(member, log.chain().lastFork());
+        counts.recount(member, log.chain().lastFork());
         return member;
     }
 
@@ -95,7 +101,7 @@ final class Fleet {
 
     /** Puts a member that has just been heard from where its report says that it belongs. */
     void place(Member member, long now) {
-        census.recount(member, log.chain().lastFork());
+        counts.recount(member, log.chain().lastFork());
         if (member.state == BENCHED) {
             member.probation.observe(member.holdsTip(log.tipOrder()), graceNanos, now);
         }
@@ -114,7 +120,7 @@ final class Fleet {
 
     /** Sets and returns the grace for the choice that is being made. */
     long beginGrace(long spreadNanos) {
-        graceNanos = census.shortGraceNanos(spreadNanos);
+        graceNanos = counts.shortGraceNanos(spreadNanos);
         return graceNanos;
     }
 
@@ -126,14 +132,14 @@ final class Fleet {
 
     void drainChanged(Member member, long now) {
         member.drained = log.state().isDrained(member.id);
-        census.recount(member, log.chain().lastFork());
+        counts.recount(member, log.chain().lastFork());
         if (member.drained && member.state != GONE) {
             move(member, BENCHED, now);
         }
     }
 
     void forked() {
-        members.values().forEach(member -> census.recount(member, log.chain().lastFork()));
+        members.values().forEach(member -> counts.recount(member, log.chain().lastFork()));
     }
 
     /** Must follow each choice. Those who got to the tip before they could join, or lack it, move now. */
@@ -202,8 +208,8 @@ final class Fleet {
             boolean hasTime = member.holdings != null && !log.state().isStarted();
             return hasTime || member.holdsTip(log.tipOrder()) ? SERVING : CATCHING_UP;
         } else if (member.state == BENCHED && member.holdings != null) {
-            boolean mayReturn = (member.probation.isOver(now) || census.needsTheBenched()) && now >= paceKnownAt;
-            return isFit(member) && (mayReturn || census.mostAreBenched()) ? SERVING : BENCHED;
+            boolean mayReturn = (member.probation.isOver(now) || counts.needsTheBenched()) && now >= paceKnownAt;
+            return isFit(member) && (mayReturn || counts.mostAreBenched()) ? SERVING : BENCHED;
         }
         return isFit(member) ? SERVING : CATCHING_UP;
     }
@@ -213,8 +219,8 @@ final class Fleet {
         if (member.holdings == null || !member.holdsTip(log.tipOrder())) {
             return false;
         }
-        long pace = census.heldByHalf();
-        return (member.holdings.complete() || !census.anyComplete())
+        long pace = counts.heldByHalf();
+        return (member.holdings.complete() || !counts.anyComplete())
                 && (pace <= log.tipOrder() || member.progress(log.chain().lastFork()) >= pace);
     }
 
@@ -225,9 +231,9 @@ final class Fleet {
             member.state = state;
             if (served) {
                 unready.remove(member);
-                standstill.stoppedServing(member);
+                tipWaits.stoppedServing(member);
             }
-            census.recount(member, log.chain().lastFork());
+            counts.recount(member, log.chain().lastFork());
             rosterLog.changed(member, now);
             effects.peersChanged();
         }

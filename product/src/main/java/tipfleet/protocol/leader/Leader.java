@@ -28,7 +28,7 @@ final class Leader {
     private final Stragglers stragglers;
     private final Grants grants;
     private final TipChange tipChange;
-    private final Standstill standstill = new Standstill();
+    private final TipWaitAccounting tipWaits = new TipWaitAccounting();
 
     Leader(long term, Policy policy, Replay log, ServedTip served, Feeds feeds, Effects effects, long now) {
         this.term = term;
@@ -37,8 +37,8 @@ final class Leader {
         this.effects = effects;
         rosterLog = new RosterLog(term, log.state().roster(), effects, now);
         this.feeds = feeds;
-        fleet = new Fleet(now, new Census(policy, log, feeds), log, rosterLog, standstill, effects);
-        stragglers = new Stragglers(policy, log, fleet, standstill, now);
+        fleet = new Fleet(now, new HoldingCounts(policy, log, feeds), log, rosterLog, tipWaits, effects);
+        stragglers = new Stragglers(policy, log, fleet, tipWaits, now);
         grants = new Grants(term, log, served, effects);
         tipChange = new TipChange(term, log, effects, now);
     }
@@ -118,7 +118,7 @@ final class Leader {
         }
         rosterLog.advance(now);
         grants.advance(now);
-        standstill.waitingFor(waitingFor(), now);
+        tipWaits.waitingFor(waitingFor(), now);
     }
 
     long nextDeadline() {
@@ -152,7 +152,7 @@ final class Leader {
         long progress = Math.max(log.tipOrder(), member.progress(log.chain().lastFork()));
         return fleet.unready().contains(member)
                 || (member.state == ReplicaState.SERVING
-                        && progress < fleet.census().heldByAny());
+                        && progress < fleet.counts().heldByAny());
     }
 
     FleetStatus.Leading report(long now) {
@@ -163,7 +163,7 @@ final class Leader {
                 waiting,
                 fleet.benchings(),
                 tipChange.unrecordedNanos(now),
-                fleet.census().copies(),
+                fleet.counts().copies(),
                 feeds.status());
     }
 
@@ -211,7 +211,7 @@ final class Leader {
         }
         Tip tip = log.chain().tip();
         if (tip != null) {
-            standstill.end(tip.block(), now).ifPresent(effects::tipWasSlow);
+            tipWaits.end(tip.block(), now).ifPresent(effects::tipWasSlow);
         }
     }
 
@@ -227,7 +227,7 @@ final class Leader {
         if (log.successors().isEmpty()) {
             return null;
         }
-        long held = fleet.census().heldByAllButFew();
+        long held = fleet.counts().heldByAllButFew();
         for (Registered successor : log.successors().reversed()) {
             if (successor.order() <= held) {
                 return successor;
@@ -241,9 +241,9 @@ final class Leader {
             return tipChange.isRecorded() ? Wait.STRAGGLERS : Wait.RECORD;
         } else if (log.successors().isEmpty()) {
             return Wait.NOTHING;
-        } else if (fleet.census().durable() <= log.tipOrder()) {
+        } else if (fleet.counts().durable() <= log.tipOrder()) {
             return Wait.COPIES;
         }
-        return fleet.census().heldByHalf() <= log.tipOrder() ? Wait.MOST_REPLICAS : Wait.STRAGGLERS;
+        return fleet.counts().heldByHalf() <= log.tipOrder() ? Wait.MOST_REPLICAS : Wait.STRAGGLERS;
     }
 }

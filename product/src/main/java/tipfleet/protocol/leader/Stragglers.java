@@ -25,8 +25,8 @@ final class Stragglers {
     private final Policy policy;
     private final Replay log;
     private final Fleet fleet;
-    private final Standstill standstill;
-    private final Census census;
+    private final TipWaitAccounting tipWaits;
+    private final HoldingCounts counts;
     private final long inheritedHead;
 
     private final Queue<Due> longTimers = new PriorityQueue<>(SOONEST);
@@ -34,12 +34,12 @@ final class Stragglers {
     private long graceEndsAt;
     private long nextDeadline = Timing.NEVER;
 
-    Stragglers(Policy policy, Replay log, Fleet fleet, Standstill standstill, long now) {
+    Stragglers(Policy policy, Replay log, Fleet fleet, TipWaitAccounting tipWaits, long now) {
         this.policy = policy;
         this.log = log;
         this.fleet = fleet;
-        this.standstill = standstill;
-        this.census = fleet.census();
+        this.tipWaits = tipWaits;
+        this.counts = fleet.counts();
         Registered head = log.chain().head();
         this.graceEndsAt = now + policy.doubleGraceNanos();
         this.inheritedHead = head == null ? 0 : head.order();
@@ -59,7 +59,7 @@ final class Stragglers {
             bench(List.copyOf(fleet.unready()), benched, now);
         }
         nextDeadline = Timing.NEVER;
-        long pace = census.heldByHalf();
+        long pace = counts.heldByHalf();
         if (pace > log.tipOrder()) {
             halfHeldAt.putIfAbsent(pace, now);
             runLongTimers(pace, benched, now);
@@ -72,7 +72,7 @@ final class Stragglers {
     }
 
     private void runLongTimers(long pace, List<Member> benched, long now) {
-        long possible = Math.max(log.tipOrder(), census.heldByAllServing());
+        long possible = Math.max(log.tipOrder(), counts.heldByAllServing());
         if (pace <= possible) {
             return;
         }
@@ -94,7 +94,7 @@ final class Stragglers {
 
     /** A fork can find a second straggler before the tip has moved, and two long graces would outlast P4's 3 s. */
     private long longGraceLeft(long now) {
-        long left = Timing.LONGEST_STANDSTILL - standstill.chosenNanos(now);
+        long left = Timing.LONGEST_STANDSTILL - tipWaits.chosenNanos(now);
         return Math.min(policy.longGraceNanos(), Math.max(policy.doubleGraceNanos(), left));
     }
 

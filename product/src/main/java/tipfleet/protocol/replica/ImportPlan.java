@@ -64,10 +64,10 @@ public record ImportPlan(
     /** Imports stop when this many settled blocks wait to be applied, however small they are. */
     private static final int MAX_BACKLOG = 1_024;
 
-    public static ImportPlan of(Chain chain, Stock stock, Limits limits) {
-        List<Settled> unapplied = contiguous(stock.applied(), stock.unapplied(), chain.recentSettled());
-        boolean logGap = stock.applied() + unapplied.size() < chain.settledCount();
-        Selection wanted = new Selection(stock.files(), limits.retainedBytes());
+    public static ImportPlan of(Chain chain, StoreContents contents, Limits limits) {
+        List<Settled> unapplied = contiguous(contents.applied(), contents.unapplied(), chain.recentSettled());
+        boolean logGap = contents.applied() + unapplied.size() < chain.settledCount();
+        Selection wanted = new Selection(contents.files(), limits.retainedBytes());
 
         boolean caughtUp = selectSettled(unapplied, wanted, limits) && !logGap;
         // Applying needs nothing from the ledger, so waiting for a backlog cannot deadlock.
@@ -78,24 +78,24 @@ public record ImportPlan(
         }
 
         List<BlockInfo> fetch = new ArrayList<>(wanted.blocks);
-        fetch.removeAll(stock.files());
-        fetch.addAll(stock.owed());
-        Set<BlockInfo> onceServed = stock.remembered().served();
+        fetch.removeAll(contents.files());
+        fetch.addAll(contents.owed());
+        Set<BlockInfo> onceServed = contents.remembered().served();
         // Behind a gap, or before the chain has been heard, a file that looks like nobody's may have been served.
-        List<BlockInfo> discard = logGap || chain.version() == 0 || stock.applied() > chain.settledCount()
+        List<BlockInfo> discard = logGap || chain.version() == 0 || contents.applied() > chain.settledCount()
                 ? List.of()
-                : stock.files().stream()
+                : contents.files().stream()
                         .filter(file -> !wanted.blocks.contains(file) && !onceServed.contains(file))
                         .sorted(Comparator.comparing(BlockInfo::hash))
                         .toList();
-        Set<BlockInfo> kept = new HashSet<>(stock.files());
+        Set<BlockInfo> kept = new HashSet<>(contents.files());
         discard.forEach(kept::remove);
-        boolean complete = stock.owed().isEmpty()
+        boolean complete = contents.owed().isEmpty()
                 && unapplied.stream().allMatch(entry -> kept.contains(entry.block()))
                 && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()));
-        Holdings holdings = caughtUp ? holdings(chain, stock, kept, complete) : null;
+        Holdings holdings = caughtUp ? holdings(chain, contents, kept, complete) : null;
         List<Settled> applicable = unapplied.stream()
-                .filter(entry -> entry.sequence() < stock.remembered().settledCount())
+                .filter(entry -> entry.sequence() < contents.remembered().settledCount())
                 .toList();
         return new ImportPlan(unapplied, applicable, logGap, fetch, discard, holdings, size(kept));
     }
@@ -174,7 +174,7 @@ public record ImportPlan(
                 .forEach(wanted::add);
     }
 
-    private static Holdings holdings(Chain chain, Stock stock, Set<BlockInfo> files, boolean complete) {
+    private static Holdings holdings(Chain chain, StoreContents contents, Set<BlockInfo> files, boolean complete) {
         Set<Hash> held = new HashSet<>();
         if (chain.root() != null) {
             held.add(chain.root().hash());
@@ -194,7 +194,7 @@ public record ImportPlan(
         for (Registered entry : chain.headBranch()) {
             newest = held.contains(entry.hash()) ? entry.order() : newest;
         }
-        return new Holdings(chain.lastFork(), newest, orders, complete, stock.sealed());
+        return new Holdings(chain.lastFork(), newest, orders, complete, contents.sealed());
     }
 
     private static long size(Collection<BlockInfo> blocks) {

@@ -66,7 +66,7 @@ public final class ReplicaSession {
     private @Nullable String lostTip;
     private boolean nameInUse;
     private boolean leaving;
-    private Standing shown = Standing.AT_START;
+    private ServingState shown = ServingState.AT_START;
 
     /**
      * Starts out cut off, with no holdings.
@@ -168,7 +168,7 @@ public final class ReplicaSession {
             tips.chosen(tip);
         }
         tips.advance(servedEpoch, now);
-        Standing standing = new Standing(
+        ServingState standing = new ServingState(
                 state, refusal(now), leaseEnd, tips.list(), chain.epoch(), servedEpoch, pollFailed, forkTooDeep);
         if (!standing.equals(shown)) {
             shown = standing;

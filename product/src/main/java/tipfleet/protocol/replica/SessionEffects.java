@@ -9,7 +9,7 @@ import tipfleet.protocol.roster.Roster;
 public interface SessionEffects {
     /**
      * Time to make a new {@link ImportPlan}. Store this in the background too. Once it is durable, give it to
-     * {@link Stock}; and give it to the next incarnation.
+     * {@link StoreContents}; and give it to the next incarnation.
      */
     void chainChanged(StampedChain copy);
 
@@ -18,7 +18,7 @@ public interface SessionEffects {
     void rosterChanged(Roster roster);
 
     /** The snapshots of its tips must be pinned before this returns, since the next merge may pass them. */
-    void standingChanged(Standing standing);
+    void standingChanged(ServingState standing);
 
     /** The fleet has gone on without this tip, which this replica had heard chosen. It may have been served. */
     void tipWasLost(Tip tip);

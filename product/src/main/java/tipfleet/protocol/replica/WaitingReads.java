@@ -19,7 +19,7 @@ final class WaitingReads {
         reads.add(new Read(epoch, block, callback, now + MAX_WAIT));
     }
 
-    void advance(Standing standing, long now) {
+    void advance(ServingState standing, long now) {
         for (int left = reads.size(); left > 0; left--) {
             Read read = reads.removeFirst();
             Confirmation decision = standing.decide(read.epoch(), read.block(), now);

@@ -70,7 +70,7 @@ final class CertificateAuthority {
     }
 
     /** Writes a new key and its certificate to the file. */
-    void issue(Holder holder, Path file) throws IOException, GeneralSecurityException {
+    void issue(CredentialHolder holder, Path file) throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
         X500Principal subject = new X500Principal("CN=" + holder.name() + ",OU=" + holder.role());
         X509v3CertificateBuilder draft = draft(

@@ -19,7 +19,7 @@ import tipfleet.runtime.os.SetupException;
 
 /**
  * The operator's private folder: the authority's key, the cluster's secret, and under {@code hosts} a credentials folder
- * for each {@link Holder}. Changes take effect at {@link #save}, which brings every folder up to date.
+ * for each {@link CredentialHolder}. Changes take effect at {@link #save}, which brings every folder up to date.
  *
  * <p>The authority, the secret and the tokens rotate together, as one <em>edition</em>. Folders reach their hosts one by
  * one, so a rotation takes three steps, and hosts that are one step apart always accept each other:
@@ -65,16 +65,16 @@ public final class ClusterFolder {
         return directory.resolve("hosts");
     }
 
-    public Path folder(Holder holder) {
+    public Path folder(CredentialHolder holder) {
         return hosts().resolve(holder.name());
     }
 
-    public List<Holder> holders() {
+    public List<CredentialHolder> holders() {
         return registry.holders().values().stream().map(Issued::holder).toList();
     }
 
     /** When the certificate in the holder's folder expires. */
-    public Instant expiry(Holder holder) throws IOException, GeneralSecurityException {
+    public Instant expiry(CredentialHolder holder) throws IOException, GeneralSecurityException {
         return Registry.certificateIn(folder(holder)).getNotAfter().toInstant();
     }
 
@@ -84,7 +84,7 @@ public final class ClusterFolder {
     }
 
     /** Adds the holder, unless it exists. If its name had another host or role, those credentials are revoked. */
-    public void issue(Holder holder) {
+    public void issue(CredentialHolder holder) {
         Issued before = registry.holders().get(holder.name());
         if (before == null || !before.holder().equals(holder)) {
             if (before != null) {
@@ -96,7 +96,7 @@ public final class ClusterFolder {
     }
 
     /** Gives the holder a new certificate. The old one stays valid. */
-    public void renew(Holder holder) {
+    public void renew(CredentialHolder holder) {
         renewals.add(holder.name());
     }
 

@@ -34,8 +34,8 @@ record Registry(int version, int rotationSteps, SortedMap<String, Issued> holder
      * @param tokenSeed random, so that a name that is revoked and issued again gets another token
      * @param serials of every certificate that it was given
      */
-    record Issued(Holder holder, String tokenSeed, List<String> serials) {
-        static Issued to(Holder holder) {
+    record Issued(CredentialHolder holder, String tokenSeed, List<String> serials) {
+        static Issued to(CredentialHolder holder) {
             return new Issued(holder, Credentials.randomHex(16), new ArrayList<>());
         }
     }
@@ -78,7 +78,7 @@ record Registry(int version, int rotationSteps, SortedMap<String, Issued> holder
         try (Stream<Path> folders = Files.list(DurableFiles.createDirectories(hosts))) {
             for (Path folder : folders.filter(Credentials::existIn).toList()) {
                 String host = folder.getFileName().toString();
-                Issued issued = Issued.to(new Holder(host, CredentialRole.ANY, host));
+                Issued issued = Issued.to(new CredentialHolder(host, CredentialRole.ANY, host));
                 issued.serials().add(certificateIn(folder).getSerialNumber().toString(16));
                 holders.put(host, issued);
             }

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.LoadShedder;
 import tipfleet.serving.admission.Refusals;
-import tipfleet.serving.admission.Rounds;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -37,7 +37,7 @@ public final class SnapshotBackend implements Backend {
     private final TipGate gate;
     private final EventLoop loop;
     private final SnapshotAnswers answers;
-    private final Rounds rounds;
+    private final LoadShedder shedder;
     private final Deque<Batch> decided = new ArrayDeque<>();
     private int nextCall;
     private List<Waiting> unasked = new ArrayList<>();
@@ -47,7 +47,7 @@ public final class SnapshotBackend implements Backend {
         this.gate = source.gate;
         this.loop = loop;
         this.answers = new SnapshotAnswers(source, loop);
-        this.rounds = new Rounds(queueDelay, System::nanoTime);
+        this.shedder = new LoadShedder(queueDelay, System::nanoTime);
     }
 
     @Override
@@ -136,7 +136,7 @@ public final class SnapshotBackend implements Backend {
             }
             if (++nextCall == batch.calls().size()) {
                 nextCall = 0;
-                rounds.end();
+                shedder.end();
                 unpin(decided.remove().admission());
             }
         }
@@ -148,7 +148,7 @@ public final class SnapshotBackend implements Backend {
         }
         Waiting waiting = batch.calls().get(index);
         boolean late =
-                rounds.refusesNext() || (behind && System.nanoTime() - waiting.sinceNanos() > LATEST_START_NANOS);
+                shedder.refusesNext() || (behind && System.nanoTime() - waiting.sinceNanos() > LATEST_START_NANOS);
         Admission decision = late ? Refusals.OVERLOADED : batch.admission();
         if (decision instanceof Refused refused) {
             waiting.recipient().refused(refused);

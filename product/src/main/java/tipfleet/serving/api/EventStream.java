@@ -31,16 +31,19 @@ public final class EventStream {
 
     /** What has been sent, with the heights of the marks. */
     private record Position(
-            Told told, long safe, long finalized, @Nullable Trail trail) {
+            Told told, long safe, long finalized, @Nullable BlockLocator locator) {
         static Position parse(String text) {
             String[] words = text.split(" ", -1);
             return new Position(
-                    Told.valueOf(words[0]), Long.parseLong(words[1]), Long.parseLong(words[2]), Trail.parse(words[3]));
+                    Told.valueOf(words[0]),
+                    Long.parseLong(words[1]),
+                    Long.parseLong(words[2]),
+                    BlockLocator.parse(words[3]));
         }
 
         @Override
         public String toString() {
-            return told + " " + safe + " " + finalized + " " + Objects.toString(trail, "");
+            return told + " " + safe + " " + finalized + " " + Objects.toString(locator, "");
         }
     }
 
@@ -57,8 +60,8 @@ public final class EventStream {
 
     public static String firstPosition(Route.Stream route) {
         BlockName after = route.after();
-        Trail trail = after == null ? null : new Trail(List.of(after));
-        return new Position(Told.NOTHING, NO_MARK, NO_MARK, trail).toString();
+        BlockLocator locator = after == null ? null : new BlockLocator(List.of(after));
+        return new Position(Told.NOTHING, NO_MARK, NO_MARK, locator).toString();
     }
 
     /** The ledger is lost when it has left the tip's chain by a fork that the fleet cannot follow. */
@@ -80,7 +83,7 @@ public final class EventStream {
         if (from.told() == Told.LOST && !ledgerLost) {
             event("following", null, bodies.header(tip, tip));
         }
-        BlockName known = undoFork(from.trail());
+        BlockName known = undoFork(from.locator());
         BlockName last = everyBlock ? blocksAfter(known) : tipAfter(from.told() == Told.NOTHING ? null : known);
         boolean behind = last.height() < tip.height();
         // A mark must never run ahead of the blocks that the client has.
@@ -93,24 +96,25 @@ public final class EventStream {
         } else if (out.length() == 0) {
             out.raw(": confirmed\n\n");
         }
-        Trail trail = from.trail();
-        boolean moved =
-                trail == null || from.told() == Told.NOTHING || !trail.last().equals(last);
+        BlockLocator locator = from.locator();
+        boolean moved = locator == null
+                || from.told() == Told.NOTHING
+                || !locator.last().equals(last);
         Position next = new Position(
-                ledgerLost ? Told.LOST : Told.FOLLOWING, safe, finalized, moved ? Trail.at(last, at) : trail);
+                ledgerLost ? Told.LOST : Told.FOLLOWING, safe, finalized, moved ? BlockLocator.at(last, at) : locator);
         return Turn.end(out, next.toString(), behind).finish();
     }
 
     /** Tells of a fork, if there was one. Returns the newest block of the tip's chain that the client is known to have. */
-    private @Nullable BlockName undoFork(@Nullable Trail trail) {
-        if (trail == null) {
+    private @Nullable BlockName undoFork(@Nullable BlockLocator locator) {
+        if (locator == null) {
             return null;
         }
-        Trail.Fork fork = trail.fork(at.snapshot());
+        BlockLocator.Fork fork = locator.fork(at.snapshot());
         if (fork == null) {
-            return trail.last();
+            return locator.last();
         }
-        event("fork", fork.ancestor(), bodies.fork(tip, trail.last(), fork.ancestor()));
+        event("fork", fork.ancestor(), bodies.fork(tip, locator.last(), fork.ancestor()));
         return fork.ancestor();
     }
 

@@ -16,9 +16,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.Transport;
-import tipfleet.serving.admission.Crowd;
+import tipfleet.serving.admission.ConnectionParking;
+import tipfleet.serving.admission.LoadShedder;
 import tipfleet.serving.admission.Refusals;
-import tipfleet.serving.admission.Rounds;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Loops;
@@ -45,8 +45,8 @@ final class Dispatcher {
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final Set<Channel> upgraded = new LinkedHashSet<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final Rounds rounds;
-    private final Crowd<ClientConnection> crowd;
+    private final LoadShedder shedder;
+    private final ConnectionParking<ClientConnection> parking;
     private final Runnable endRound = this::endRound;
     private final Runnable attend = this::attend;
     private boolean attendScheduled;
@@ -61,9 +61,9 @@ final class Dispatcher {
         this.backend = backend;
         this.writes = new WriteTurns(loop);
 
-        this.rounds = new Rounds(port.limits.queueDelay(), System::nanoTime);
+        this.shedder = new LoadShedder(port.limits.queueDelay(), System::nanoTime);
 
-        this.crowd = new Crowd<>(
+        this.parking = new ConnectionParking<>(
                 System::nanoTime, parked -> parked.unpark(null), parked -> parked.unpark(Refusals.OVERLOADED));
         this.loop = loop;
         this.maxHeldBytes = maxHeldBytes;
@@ -161,16 +161,16 @@ final class Dispatcher {
      * task until it has read every socket that was ready, so a task marks the end of the round.
      */
     void giveTurn(ClientConnection connection) {
-        if (!rounds.isRunning()) {
+        if (!shedder.isRunning()) {
             roundBeganNanos = System.nanoTime();
             loop.execute(endRound);
         }
-        if (rounds.refusesNext()) {
+        if (shedder.refusesNext()) {
             connection.serve(Refusals.OVERLOADED);
             return;
         }
-        if (crowd.parksNext() && connection.tryPark()) {
-            crowd.park(connection);
+        if (parking.parksNext() && connection.tryPark()) {
+            parking.park(connection);
         }
         connection.serve();
     }
@@ -188,13 +188,13 @@ final class Dispatcher {
 
     private void endRound() {
         lastRoundBeganNanos = roundBeganNanos;
-        rounds.end();
-        crowd.endRound();
+        shedder.end();
+        parking.endRound();
         scheduleAttending();
     }
 
     private void scheduleAttending() {
-        if (crowd.hasParked() && !attendScheduled) {
+        if (parking.hasParked() && !attendScheduled) {
             attendScheduled = true;
             Loops.afterNextPoll(loop, attend);
         }
@@ -202,7 +202,7 @@ final class Dispatcher {
 
     private void attend() {
         attendScheduled = false;
-        crowd.attend();
+        parking.attend();
         scheduleAttending();
     }
 

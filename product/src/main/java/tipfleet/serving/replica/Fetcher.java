@@ -41,7 +41,7 @@ final class Fetcher {
 
     private final BlockStore store;
     private final Relay relay;
-    private final Stalls stalls;
+    private final ImportStalls stalls;
     private final Executor importer;
     private final LongSupplier clock;
     private final ExecutorService adders =
@@ -51,7 +51,7 @@ final class Fetcher {
     private @Nullable String trouble;
 
     /** @param importer runs a task on the owning thread, and then makes a new plan */
-    Fetcher(BlockStore store, Relay relay, Stalls stalls, Executor importer, LongSupplier clock) {
+    Fetcher(BlockStore store, Relay relay, ImportStalls stalls, Executor importer, LongSupplier clock) {
         this.store = store;
         this.relay = relay;
         this.stalls = stalls;

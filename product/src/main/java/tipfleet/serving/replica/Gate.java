@@ -11,7 +11,7 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.Confirmation.Refusal;
-import tipfleet.protocol.replica.Standing;
+import tipfleet.protocol.replica.ServingState;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.storage.store.BlockStore;
@@ -31,7 +31,7 @@ final class Gate implements TipGate {
     }
 
     /** @param pins for each of the standing's tips, the gate's own pin; null if the store could not give it */
-    private record View(Standing standing, List<@Nullable Admitted> pins) {
+    private record View(ServingState standing, List<@Nullable Admitted> pins) {
         @Nullable
         Admitted retain(long epoch, Hash block) {
             int index = standing.indexOf(epoch, block);
@@ -43,7 +43,7 @@ final class Gate implements TipGate {
     private final BlockStore store;
     private final Confirmer confirmer;
 
-    private volatile View view = new View(Standing.AT_START, List.of());
+    private volatile View view = new View(ServingState.AT_START, List.of());
 
     Gate(BlockStore store, Confirmer confirmer) {
         this.store = store;
@@ -89,12 +89,12 @@ final class Gate implements TipGate {
         LOG.debug("refused a query", cause);
     }
 
-    Standing standing() {
+    ServingState standing() {
         return view.standing();
     }
 
     /** Pins each new tip now, because the store cannot make its snapshot once later blocks have settled. */
-    void standingChanged(Standing standing) {
+    void standingChanged(ServingState standing) {
         View before = view;
         List<@Nullable Admitted> pins = new ArrayList<>();
         for (Tip tip : standing.tips()) {

@@ -22,7 +22,7 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
 import tipfleet.protocol.replica.ImportPlan;
-import tipfleet.protocol.replica.Stock;
+import tipfleet.protocol.replica.StoreContents;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;
@@ -104,7 +104,7 @@ final class Importer implements AutoCloseable {
             ChainFile chainFile,
             Relay relay,
             Network network,
-            Stalls stalls,
+            ImportStalls stalls,
             ImportPlan.Limits limits,
             Consumer<Progress> onProgress) {
         this.store = store;
@@ -178,21 +178,22 @@ final class Importer implements AutoCloseable {
         planQueued = false;
         Chain planned = chain;
         Inventory inventory = store.inventory();
-        Stock stock = new Stock(
+        StoreContents contents = new StoreContents(
                 inventory.settledCount(),
                 unapplied,
                 Set.copyOf(inventory.unsettled()),
                 inventory.damaged(),
                 chainFile.stored(),
                 inventory.sealedCount());
-        ImportPlan plan = ImportPlan.of(planned, stock, limits);
+        ImportPlan plan = ImportPlan.of(planned, contents, limits);
         if (hasOtherFinalChain(inventory, plan, planned)) {
             settleLoop.offer(List.of());
-            onProgress.accept(new Progress(planned, null, stock.applied(), plan.retainedBytes(), 0, OTHER_FINAL_CHAIN));
+            onProgress.accept(
+                    new Progress(planned, null, contents.applied(), plan.retainedBytes(), 0, OTHER_FINAL_CHAIN));
             return;
         }
         unapplied = plan.unapplied();
-        if (stock.applied() == 0) {
+        if (contents.applied() == 0) {
             nameOrigin(planned);
         }
 
@@ -201,11 +202,11 @@ final class Importer implements AutoCloseable {
                 planned.root() == null || inventory.recovering() ? null : discard(unwanted(plan, planned, inventory));
         fetch(inventory.recovering() ? inventory.damaged() : plan.fetch(), planned);
         boolean farBehind = plan.logGap() || (plan.holdings() == null && unapplied.size() > MOST_REPLAYED);
-        store.upkeep().allowSkip(farBehind ? stock.remembered().settledCount() : 0);
-        settleLoop.offer(ready(plan.applicable(), stock.files()));
+        store.upkeep().allowSkip(farBehind ? contents.remembered().settledCount() : 0);
+        settleLoop.offer(ready(plan.applicable(), contents.files()));
         boolean readsLog = plan.logGap() && !inventory.recovering() && unapplied.size() < PeerApi.PAGE_ENTRIES;
         if (readsLog) {
-            peerLog.read(stock.applied() + unapplied.size());
+            peerLog.read(contents.applied() + unapplied.size());
         }
 
         String trouble = Stream.of(
@@ -220,9 +221,9 @@ final class Importer implements AutoCloseable {
         onProgress.accept(new Progress(
                 planned,
                 inventory.recovering() || inventory.warming() ? null : plan.holdings(),
-                stock.applied(),
+                contents.applied(),
                 plan.retainedBytes(),
-                stock.owed().size(),
+                contents.owed().size(),
                 trouble));
     }
 
@@ -285,7 +286,7 @@ final class Importer implements AutoCloseable {
         if (inventory.damagedUnsettled().isEmpty()) {
             return plan.discard();
         }
-        Stock mended = new Stock(
+        StoreContents mended = new StoreContents(
                 inventory.settledCount(),
                 unapplied,
                 Set.copyOf(inventory.damagedUnsettled()),

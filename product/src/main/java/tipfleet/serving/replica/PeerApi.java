@@ -41,7 +41,7 @@ final class PeerApi {
         server.route("GET", "/v1/stored/*", call -> describe(call, store, caughtUp.getAsBoolean()));
     }
 
-    static void addDrillRoutes(ApiServer server, Stalls stalls) {
+    static void addDrillRoutes(ApiServer server, ImportStalls stalls) {
         server.route("POST", "/v1/drills/stall-imports", call -> {
             Duration duration = call.parameter("for", Units::duration);
             stalls.stallFor(duration);

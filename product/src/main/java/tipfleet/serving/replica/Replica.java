@@ -82,7 +82,7 @@ public final class Replica implements AutoCloseable {
                 new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
 
-        Stalls stalls = new Stalls(settings.drills());
+        ImportStalls stalls = new ImportStalls(settings.drills());
         ApiServer peerApi = parts.add(ApiServer.bindInternal(network, Ports.internal(settings.port())));
         PeerApi.addStoreRoutes(peerApi, store, report::hasAllHistory);
         if (settings.drills() != null) {

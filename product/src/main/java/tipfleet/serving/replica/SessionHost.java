@@ -21,8 +21,8 @@ import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToReplica;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.ReplicaSession;
+import tipfleet.protocol.replica.ServingState;
 import tipfleet.protocol.replica.SessionEffects;
-import tipfleet.protocol.replica.Standing;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.runtime.control.TipPolls;
@@ -139,8 +139,8 @@ final class SessionHost {
         }
 
         @Override
-        public void standingChanged(Standing standing) {
-            Standing before = gate.standing();
+        public void standingChanged(ServingState standing) {
+            ServingState before = gate.standing();
             gate.standingChanged(standing);
             Confirmation.Refusal refusal = standing.refusal();
             if (refusal != before.refusal()) {

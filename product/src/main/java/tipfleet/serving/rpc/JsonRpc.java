@@ -52,7 +52,7 @@ public final class JsonRpc implements RpcHandler {
                 .filter(entry -> !entry.isNotification())
                 .toList();
         Methods methods = new Methods(chain, replies.results, scan, entries.size() == 1);
-        Draft.each(entries, chain, replies.results, JsonRpc::draft, (entry, draft) -> {
+        SpeculativeStep.each(entries, chain, replies.results, JsonRpc::draft, (entry, draft) -> {
             switch (entry) {
                 case Malformed malformed -> replies.error(malformed.id(), malformed.error());
                 case Call call ->
@@ -68,7 +68,7 @@ public final class JsonRpc implements RpcHandler {
         return new Reply(bytes.length == 0 ? 204 : 200, namesBlock, bytes);
     }
 
-    private static void draft(Entry entry, Draft draft) {
+    private static void draft(Entry entry, SpeculativeStep draft) {
         if (entry instanceof Call call) {
             BlockScan scan = new BlockScan(draft.chain, draft.results, false, null);
             new Methods(draft.chain, draft.results, scan, false).call(call.method(), call.params());

@@ -23,14 +23,14 @@ final class LogSearch {
     private final ChainView chain;
     private final ResultBuffer results;
     private final BlockScan scan;
-    private final Shapes shapes;
+    private final RpcObjects objects;
 
     LogSearch(LogFilter filter, ChainView chain, ResultBuffer results, BlockScan scan) {
         this.scan = scan;
         this.filter = filter;
         this.chain = chain;
         this.results = results;
-        this.shapes = new Shapes(results);
+        this.objects = new RpcObjects(results);
     }
 
     /** The same error, in the words for a search if it is about size. */
@@ -70,7 +70,7 @@ final class LogSearch {
     }
 
     private void searchStretch(long from, long to, boolean only) {
-        Draft.each(
+        SpeculativeStep.each(
                 LongStream.rangeClosed(from, to).boxed().toList(),
                 chain,
                 results,
@@ -87,7 +87,7 @@ final class LogSearch {
         int slices = filter.slices(chain.member(block));
         Consumer<StoredTransaction> matches = stored -> filter.forEachMatch(stored, log -> {
             results.json.separate();
-            shapes.log(stored, log, false);
+            objects.log(stored, log, false);
         });
         if (only) {
             scan.run(block, slices, 0, matches);

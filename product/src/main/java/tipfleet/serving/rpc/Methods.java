@@ -33,7 +33,7 @@ final class Methods {
     private final ResultBuffer results;
     private final JsonOut json;
     private final BlockScan scan;
-    private final Shapes shapes;
+    private final RpcObjects objects;
 
     /** Whether the request has only one call. */
     private final boolean alone;
@@ -43,7 +43,7 @@ final class Methods {
         this.chain = chain;
         this.results = results;
         this.json = results.json;
-        this.shapes = new Shapes(results);
+        this.objects = new RpcObjects(results);
         this.alone = alone;
     }
 
@@ -64,8 +64,8 @@ final class Methods {
             case "eth_getBlockTransactionCountByHash" -> transactionCount(params, BlockRef::hash);
             case "eth_getTransactionByBlockNumberAndIndex" -> transactionAt(params, BlockRef::position);
             case "eth_getTransactionByBlockHashAndIndex" -> transactionAt(params, BlockRef::hash);
-            case "eth_getTransactionByHash" -> one(byHash(params), shapes::transaction);
-            case "eth_getTransactionReceipt" -> one(byHash(params), shapes::receipt);
+            case "eth_getTransactionByHash" -> one(byHash(params), objects::transaction);
+            case "eth_getTransactionReceipt" -> one(byHash(params), objects::receipt);
             case "eth_getBlockReceipts" -> blockReceipts(params);
             case "eth_getLogs" ->
                 new LogSearch(new Params(params, 1, 1).get(0, LogFilter::parse), chain, results, scan).run();
@@ -100,10 +100,10 @@ final class Methods {
         boolean whole = params.get(1, Params::flag);
         orNull(chain.block(ref), block -> {
             BlockMember member = chain.member(block);
-            shapes.openHeader(block, member);
+            objects.openHeader(block, member);
             json.raw(",\"transactions\":");
             if (whole) {
-                all(block, member, shapes::transaction);
+                all(block, member, objects::transaction);
             } else {
                 list(block, HASH_BYTES, stored -> json.hex(stored.transaction().hash()));
             }
@@ -119,7 +119,7 @@ final class Methods {
         Params params = new Params(values, 2, 2);
         BlockRef ref = params.get(0, parser);
         long index = params.get(1, value -> Quantity.parseLong(Params.text(value)));
-        orNull(chain.block(ref), block -> one(chain.transaction(block, index), shapes::transaction));
+        orNull(chain.block(ref), block -> one(chain.transaction(block, index), objects::transaction));
     }
 
     private @Nullable StoredTransaction byHash(JsonNode params) {
@@ -129,7 +129,7 @@ final class Methods {
     private void blockReceipts(JsonNode params) {
         orNull(
                 chain.block(new Params(params, 1, 1).get(0, BlockRef::any)),
-                block -> all(block, chain.member(block), shapes::receipt));
+                block -> all(block, chain.member(block), objects::receipt));
     }
 
     private void one(@Nullable StoredTransaction found, BiConsumer<StoredTransaction, TransactionMember> shape) {
@@ -146,7 +146,7 @@ final class Methods {
     }
 
     private void all(BlockHeader block, BlockMember member, BiConsumer<StoredTransaction, TransactionMember> shape) {
-        list(block, Shapes.LEAST_BYTES, stored -> shape.accept(stored, member(stored, member)));
+        list(block, RpcObjects.LEAST_BYTES, stored -> shape.accept(stored, member(stored, member)));
     }
 
     private void list(BlockHeader block, int leastBytes, Consumer<StoredTransaction> item) {

@@ -6,11 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.api.BlockLocator;
 import tipfleet.serving.api.BlockName;
 import tipfleet.serving.api.JsonOut;
 import tipfleet.serving.api.RpcHandler.Reply;
 import tipfleet.serving.api.Status;
-import tipfleet.serving.api.Trail;
 import tipfleet.serving.api.Turn;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.store.Snapshot;
@@ -31,7 +31,7 @@ final class SubscriptionTurn {
     private final ChainView chain;
     private final ResultBuffer results = new ResultBuffer();
     private final JsonOut json = results.json;
-    private final Shapes shapes = new Shapes(results);
+    private final RpcObjects objects = new RpcObjects(results);
 
     /** Null for {@code newHeads}. */
     private final @Nullable LogFilter filter;
@@ -57,7 +57,7 @@ final class SubscriptionTurn {
     static Reply answer(Request.Call call, String position, Admitted at) {
         String[] words = position.split(" ", -1);
         try {
-            return new SubscriptionTurn(call, words[1], at).from(Trail.parse(words[2]), call);
+            return new SubscriptionTurn(call, words[1], at).from(BlockLocator.parse(words[2]), call);
         } catch (RpcException e) {
             RpcReplies replies = new RpcReplies(false);
             replies.error(call.id(), e);
@@ -65,15 +65,15 @@ final class SubscriptionTurn {
         }
     }
 
-    private Reply from(@Nullable Trail trail, Request.Call call) {
+    private Reply from(@Nullable BlockLocator locator, Request.Call call) {
         BlockHeader tip = snapshot.header();
         BlockName last = BlockName.of(tip);
-        if (trail == null) {
+        if (locator == null) {
             RpcReplies reply = new RpcReplies(false);
             reply.result(call, () -> reply.results.json.text(id));
             json.raw(reply.finish()).raw("\n");
         } else {
-            last = undoFork(trail);
+            last = undoFork(locator);
             for (int blocks = 0;
                     last.height() < tip.height() && blocks < MOST_BLOCKS && json.length() < USUAL_BYTES;
                     blocks++) {
@@ -82,7 +82,8 @@ final class SubscriptionTurn {
                 last = BlockName.of(block);
             }
         }
-        String position = firstPosition(id) + (trail != null && trail.last().equals(last) ? trail : Trail.at(last, at));
+        String position = firstPosition(id)
+                + (locator != null && locator.last().equals(last) ? locator : BlockLocator.at(last, at));
         return new Reply(
                 Status.PARTIAL.code,
                 true,
@@ -90,10 +91,10 @@ final class SubscriptionTurn {
     }
 
     /** Takes back the logs of abandoned blocks, oldest first as geth does, and returns the block to go on from. */
-    private BlockName undoFork(Trail trail) {
-        Trail.Fork fork = trail.fork(snapshot);
+    private BlockName undoFork(BlockLocator locator) {
+        BlockLocator.Fork fork = locator.fork(snapshot);
         if (fork == null) {
-            return trail.last();
+            return locator.last();
         }
         for (BlockName abandoned :
                 filter == null ? List.<BlockName>of() : fork.abandoned().reversed()) {
@@ -105,7 +106,7 @@ final class SubscriptionTurn {
     private void notifyOf(BlockHeader block, boolean removed) {
         if (filter == null) {
             begin();
-            shapes.openHeader(block, chain.member(block));
+            objects.openHeader(block, chain.member(block));
             json.raw("}}}\n");
         } else {
             chain.forEachTransactionUncounted(
@@ -114,7 +115,7 @@ final class SubscriptionTurn {
                     0,
                     stored -> filter.forEachMatch(stored, log -> {
                         begin();
-                        shapes.log(stored, log, removed);
+                        objects.log(stored, log, removed);
                         json.raw("}}\n");
                     }));
         }

@@ -46,13 +46,13 @@ public final class BlockMember {
     private static final long ANY_LOG = Murmur.fold(0, -1);
 
     private final JsonSpan json;
-    private final @Nullable Filter logs;
+    private final @Nullable BloomFilter logs;
 
     /** Takes what {@link BlockFile#ethereum} gave. */
     public BlockMember(Bytes stored) {
         ByteBuffer in = ByteBuffer.wrap(stored.array());
         int filterBytes = !stored.isEmpty() && in.get() == FILTERED ? in.getInt() : 0;
-        logs = filterBytes == 0 ? null : new Filter(in.limit(PREFIX_BYTES + filterBytes));
+        logs = filterBytes == 0 ? null : new BloomFilter(in.limit(PREFIX_BYTES + filterBytes));
         json = JsonSpan.of(stored.array(), filterBytes == 0 ? 0 : in.limit());
     }
 
@@ -67,7 +67,7 @@ public final class BlockMember {
                         .isMissing()) {
             return published;
         }
-        Filter filter = Filter.forKeys(Math.min(keys.size(), MOST_KEYS));
+        BloomFilter filter = BloomFilter.forKeys(Math.min(keys.size(), MOST_KEYS));
         keys.forEach(filter::add);
         ByteBuffer out = ByteBuffer.allocate(PREFIX_BYTES + filter.sizeBytes() + published.length());
         filter.write(out.put(FILTERED).putInt(filter.sizeBytes()));

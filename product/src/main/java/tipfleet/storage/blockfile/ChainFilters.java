@@ -15,11 +15,11 @@ public final class ChainFilters {
     private static final int GROUP = 16;
 
     private final KeyIndex[] indexes;
-    private final Filter[] filters;
+    private final BloomFilter[] filters;
 
     public ChainFilters(List<BlockIndex> chain, Function<BlockIndex, KeyIndex> kind) {
         indexes = chain.stream().map(kind).toArray(KeyIndex[]::new);
-        filters = Stream.of(indexes).map(KeyIndex::filter).toArray(Filter[]::new);
+        filters = Stream.of(indexes).map(KeyIndex::filter).toArray(BloomFilter[]::new);
     }
 
     /** Follows a look-up into the first block before place {@code to} that may have the key, or else takes that step. */
@@ -33,7 +33,7 @@ public final class ChainFilters {
             filters[place].prefetch(key.fingerprint(), ahead);
         }
         ahead.then(() -> {
-            int passed = Filter.askAll(filters, from, end, key.fingerprint());
+            int passed = BloomFilter.askAll(filters, from, end, key.fingerprint());
             if (passed != 0) {
                 indexes[from + Integer.numberOfTrailingZeros(passed)].prefetch(key, ahead);
             } else if (end < to) {
@@ -77,7 +77,7 @@ public final class ChainFilters {
             while (passed == 0 && groupEnd < end) {
                 groupStart = groupEnd;
                 groupEnd = Math.min(end, groupStart + GROUP);
-                passed = Filter.askAll(filters, groupStart, groupEnd, fingerprint);
+                passed = BloomFilter.askAll(filters, groupStart, groupEnd, fingerprint);
             }
             return passed != 0;
         }

@@ -29,21 +29,21 @@ final class HashIndex implements KeyIndex {
     private final int buckets;
 
     /** A look-up asks every recent block, and all but one say no. This says so with one cache miss and no branches. */
-    private final Filter filter;
+    private final BloomFilter filter;
 
     HashIndex(FrameReader frames, ByteBuffer bytes) {
         this.frames = frames;
         this.bytes = bytes;
         memory = MemorySegment.ofBuffer(bytes.clear());
         buckets = bytes.getInt(0);
-        filter = new Filter(bytes.position(entryAt(buckets, firstEntry(buckets))));
+        filter = new BloomFilter(bytes.position(entryAt(buckets, firstEntry(buckets))));
     }
 
     /** Writes it as one frame, and returns that frame's position. */
     static int write(FrameWriter frames, List<Transaction> transactions, int[] positions) {
         int count = transactions.size();
         int buckets = count / MEAN_BUCKET + 1;
-        Filter filter = Filter.forKeys(count);
+        BloomFilter filter = BloomFilter.forKeys(count);
         long[] salted = new long[count];
         int[] next = new int[buckets + 1];
         for (int i = 0; i < count; i++) {
@@ -68,7 +68,7 @@ final class HashIndex implements KeyIndex {
     }
 
     @Override
-    public Filter filter() {
+    public BloomFilter filter() {
         return filter;
     }
 

@@ -32,7 +32,7 @@ final class Table implements KeyIndex {
     private final ByteBuffer directory;
 
     private final MemorySegment directoryMemory;
-    private final Filter filter;
+    private final BloomFilter filter;
 
     Table(FrameReader frames, int directoryPosition, int nameBytes, int keyBytes, IntFunction<ByteBuffer> memory)
             throws IOException {
@@ -43,7 +43,7 @@ final class Table implements KeyIndex {
         directory = memory.apply(checked.remaining()).put(checked);
         directoryMemory = MemorySegment.ofBuffer(directory.clear());
         pageCount = directory.getInt(0);
-        filter = new Filter(directory.position(firstKeyAt(pageCount)));
+        filter = new BloomFilter(directory.position(firstKeyAt(pageCount)));
     }
 
     /** Visits the pages of the table with that directory, as {@link FrameReader#scanInPlace} does. */
@@ -71,7 +71,7 @@ final class Table implements KeyIndex {
     }
 
     @Override
-    public Filter filter() {
+    public BloomFilter filter() {
         return filter;
     }
 

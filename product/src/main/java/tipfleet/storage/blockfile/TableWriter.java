@@ -11,7 +11,7 @@ final class TableWriter {
     private final FrameWriter frames;
     private final ByteBuffer out;
     private final int keyBytes;
-    private final Filter filter;
+    private final BloomFilter filter;
     private final IntStream.Builder pagePositions = IntStream.builder();
     private int pageEnd;
     private boolean inPage;
@@ -20,7 +20,7 @@ final class TableWriter {
         this.frames = frames;
         this.out = out;
         this.keyBytes = keyBytes;
-        this.filter = Filter.forKeys(distinctFingerprints);
+        this.filter = BloomFilter.forKeys(distinctFingerprints);
     }
 
     /** Returns the buffer for the next entry: its key, one byte for the length of its value, and the value. */

@@ -10,11 +10,11 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.CompactionFilter;
 import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.MergedCursor;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartReader;
-import tipfleet.storage.run.Reduction;
 import tipfleet.storage.run.RunCursor;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.SizedRun;
@@ -26,7 +26,7 @@ final class MergeSource implements PartSource {
     private final ArchivedRuns archived;
     private final PartFiles files;
     private final Supplier<Catalog> catalog;
-    private final Reduction reduction;
+    private final CompactionFilter reduction;
     private final DutyCycle pace;
 
     MergeSource(
@@ -40,7 +40,7 @@ final class MergeSource implements PartSource {
         this.archived = archived;
         this.files = files;
         this.catalog = catalog;
-        this.reduction = new Reduction(policy, null);
+        this.reduction = new CompactionFilter(policy, null);
         this.pace = pace;
     }
 

@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.run.CompactionFilter;
 import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.MergedCursor;
 import tipfleet.storage.run.Part;
-import tipfleet.storage.run.Reduction;
 import tipfleet.storage.run.RunCursor;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
@@ -83,7 +83,7 @@ final class PartRebuilder {
         SortedRun piece =
                 new SortedRun(run.kind(), first, run.last(), run.mark(), Math.min(run.partBits(), Shards.SLOT_BITS));
         SegmentCutter cutter = new SegmentCutter(new Segment(entries), shards, whole, blocks, pace);
-        Reduction reduction = new Reduction(policy, whole ? cutter::body : null);
+        CompactionFilter reduction = new CompactionFilter(policy, whole ? cutter::body : null);
         List<PartFiles.Draft> cut = new ArrayList<>();
         cutter.cut(
                 piece.partsOverlapping(part),
@@ -99,7 +99,7 @@ final class PartRebuilder {
             for (PartFiles.Draft input : older == null ? List.of(newer) : List.of(newer, older)) {
                 inputs.add(input.reader(shards, open).scan(part));
             }
-            Reduction reduction = new Reduction(policy, null);
+            CompactionFilter reduction = new CompactionFilter(policy, null);
             return files.write(
                     part, shards, pace, writer -> reduction.write(part.run().kind(), new MergedCursor(inputs), writer));
         }

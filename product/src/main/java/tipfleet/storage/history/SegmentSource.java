@@ -6,9 +6,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.run.CompactionFilter;
 import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.Part;
-import tipfleet.storage.run.Reduction;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Segment;
 import tipfleet.storage.run.SegmentCutter;
@@ -22,7 +22,7 @@ final class SegmentSource implements PartSource {
     private final PartFiles files;
     private final DutyCycle pace;
     private final SegmentCutter cutter;
-    private final Reduction reduction;
+    private final CompactionFilter reduction;
     private final Set<BlockInfo> unconfirmed = ConcurrentHashMap.newKeySet();
     private final List<BlockInfo> finalBlocks;
     private boolean membersArchived;
@@ -41,7 +41,7 @@ final class SegmentSource implements PartSource {
         this.files = files;
         this.pace = pace;
         cutter = new SegmentCutter(segment, shards, whole, blocks, pace);
-        reduction = new Reduction(policy, whole ? cutter::body : null);
+        reduction = new CompactionFilter(policy, whole ? cutter::body : null);
         finalBlocks = segment.finalBlocks();
         unconfirmed.addAll(finalBlocks);
     }

@@ -57,7 +57,7 @@ final class ChunkReceiver {
         if (download == null || download.share != null || download.result.isDone()) {
             return;
         }
-        Share share = download.begin(manifest);
+        OfferedBlock share = download.begin(manifest);
         uploads.share(share);
         IntStream.range(0, manifest.count())
                 .filter(chunk -> !download.lacks(chunk))
@@ -142,13 +142,13 @@ final class ChunkReceiver {
     }
 
     private void store(Download download, int chunk, Hash digest, ByteBuf bytes) {
-        Share share = download.share;
+        OfferedBlock share = download.share;
         if (share != null && download.write(chunk, digest, bytes.nioBuffer())) {
             gained(download, share, chunk);
         }
     }
 
-    private void gained(Download download, Share share, int chunk) {
+    private void gained(Download download, OfferedBlock share, int chunk) {
         download.newsNanos = System.nanoTime();
         liveChunkNanos = download.urgency == Urgency.LIVE ? download.newsNanos : liveChunkNanos;
         scheduler.held(share.digest, chunk);

@@ -193,7 +193,7 @@ final class ChunkScheduler<S, B> {
 
     private final class Supplier {
         final S source;
-        final Pace pace = new Pace();
+        final RequestWindow pace = new RequestWindow();
         final List<Request<S, B>> owed = new ArrayList<>();
 
         Supplier(S source) {
@@ -202,7 +202,7 @@ final class ChunkScheduler<S, B> {
 
         /** Each urgency has its own window, so that a throttled old block never keeps a live one waiting. */
         int room(Urgency urgency) {
-            int room = urgency == Urgency.LIVE ? pace.window() : Pace.CATCH_UP_WINDOW;
+            int room = urgency == Urgency.LIVE ? pace.window() : RequestWindow.CATCH_UP_WINDOW;
             for (Request<S, B> request : owed) {
                 room -= request.urgency == urgency ? 1 : 0;
             }

@@ -28,15 +28,16 @@ import tipfleet.protocol.ledger.Hash;
  * replica that lacks a base gets the chunk from the mesh.
  */
 public final class Deltas {
-    private final Map<Integer, List<Repeat>> byChunk = new HashMap<>();
+    private final Map<Integer, List<RepeatedRange>> byChunk = new HashMap<>();
 
     /** Notes what a block's file repeats. The repeats come in order, from at most 255 bases, and on one thread. */
-    public void add(Repeat repeat) {
+    public void add(RepeatedRange repeat) {
         int end = repeat.at() + repeat.length();
         for (int at = repeat.at(); at < end; at = (at / CHUNK_BYTES + 1) * CHUNK_BYTES) {
             int length = Math.min(end - at, CHUNK_BYTES - at % CHUNK_BYTES);
             byChunk.computeIfAbsent(at / CHUNK_BYTES, _ -> new ArrayList<>())
-                    .add(new Repeat(at % CHUNK_BYTES, length, repeat.base(), repeat.atInBase() + at - repeat.at()));
+                    .add(new RepeatedRange(
+                            at % CHUNK_BYTES, length, repeat.base(), repeat.atInBase() + at - repeat.at()));
         }
     }
 
@@ -79,12 +80,12 @@ public final class Deltas {
         }
     }
 
-    private static byte[] encode(ByteBuffer chunk, List<Repeat> repeats) {
-        List<Hash> bases = repeats.stream().map(Repeat::base).distinct().toList();
+    private static byte[] encode(ByteBuffer chunk, List<RepeatedRange> repeats) {
+        List<Hash> bases = repeats.stream().map(RepeatedRange::base).distinct().toList();
         ByteBuf out = Unpooled.buffer(CHUNK_BYTES / 4).writeByte(bases.size());
         bases.forEach(base -> out.writeBytes(base.toBytes()));
         int at = 0;
-        for (Repeat repeat : repeats) {
+        for (RepeatedRange repeat : repeats) {
             out.writeInt(repeat.at() - at).writeBytes(chunk.slice(at, repeat.at() - at));
             out.writeMedium(repeat.length())
                     .writeByte(bases.indexOf(repeat.base()))

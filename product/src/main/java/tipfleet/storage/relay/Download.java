@@ -22,7 +22,7 @@ final class Download {
 
     /** Null until a source has sent the manifest. */
     @Nullable
-    Share share;
+    OfferedBlock share;
 
     private final IncomingFile file;
     private final BitSet missing = new BitSet();
@@ -42,9 +42,9 @@ final class Download {
     }
 
     /** Takes the verified manifest, and returns the share through which others get this file's chunks. */
-    Share begin(ChunkDigests manifest) {
+    OfferedBlock begin(ChunkDigests manifest) {
         file.chunks.retain();
-        share = new Share(block.hash(), manifest, file.chunks);
+        share = new OfferedBlock(block.hash(), manifest, file.chunks);
         share.pinned = true;
         IntStream.range(0, chunkCount())
                 .filter(chunk -> file.has(chunk, manifest))

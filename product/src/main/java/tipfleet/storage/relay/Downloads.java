@@ -40,7 +40,7 @@ final class Downloads implements Connection.Handler {
 
     private static final Duration KEEP_BASES_MAPPED = Duration.ofSeconds(1);
 
-    private final Loop loop;
+    private final RelayLoop loop;
     private final Uploads uploads;
     private final RelayMetrics metrics;
     private final SourceLinks links;
@@ -56,7 +56,7 @@ final class Downloads implements Connection.Handler {
     private boolean closed;
 
     Downloads(
-            Loop loop,
+            RelayLoop loop,
             BiFunction<Endpoint, Consumer<Channel>, Dialer> dial,
             Uploads uploads,
             Children children,

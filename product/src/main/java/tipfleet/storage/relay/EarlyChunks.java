@@ -38,7 +38,7 @@ final class EarlyChunks {
         Draft draft;
     }
 
-    private final Loop loop;
+    private final RelayLoop loop;
     private final RelayStorage storage;
     private final Map<Hash, Waiting> blocks = new HashMap<>();
 
@@ -50,7 +50,7 @@ final class EarlyChunks {
 
     private long memoryBytes;
 
-    EarlyChunks(Loop loop, RelayStorage storage) {
+    EarlyChunks(RelayLoop loop, RelayStorage storage) {
         this.loop = loop;
         this.storage = storage;
     }

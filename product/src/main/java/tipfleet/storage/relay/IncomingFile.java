@@ -25,13 +25,13 @@ final class IncomingFile {
 
     final ChunkFile chunks;
 
-    private final Loop loop;
+    private final RelayLoop loop;
     private final Map<Integer, Hash> written = new HashMap<>();
     private int unsyncedChunks;
     private boolean syncing;
     private boolean whole;
 
-    IncomingFile(Loop loop, Path path) throws IOException {
+    IncomingFile(RelayLoop loop, Path path) throws IOException {
         this.loop = loop;
         chunks = new ChunkFile(FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE), 0);
     }

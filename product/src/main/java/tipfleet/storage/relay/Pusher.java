@@ -37,17 +37,17 @@ final class Pusher {
     private static final Comparator<Ready> LOWEST_FIRST =
             Comparator.comparingInt(ready -> ready.push().chunk());
 
-    private final Loop loop;
+    private final RelayLoop loop;
     private final Children children;
     private final RelayMetrics metrics;
     private final SequencedMap<Hash, Queue<Ready>> announced = new LinkedHashMap<>();
     private final SequencedMap<Hash, Queue<Ready>> unannounced = new LinkedHashMap<>();
-    private final Credit credit = new Credit(MAX_CREDIT_NANOS, Long.MAX_VALUE, System.nanoTime());
+    private final TimeBudget credit = new TimeBudget(MAX_CREDIT_NANOS, Long.MAX_VALUE, System.nanoTime());
     private long fixedBytesPerSecond;
     private long bytesPerSecond;
     private long queuedBytes;
 
-    Pusher(Loop loop, Children children, RelayMetrics metrics) {
+    Pusher(RelayLoop loop, Children children, RelayMetrics metrics) {
         this.loop = loop;
         this.children = children;
         this.metrics = metrics;

@@ -51,13 +51,13 @@ final class Pushes {
         Announced announced;
     }
 
-    private final Loop loop;
+    private final RelayLoop loop;
     private final Children children;
     private final EarlyChunks early;
     private final Map<Hash, Incoming> blocks = new HashMap<>();
     private final SequencedSet<Incoming> inOrderOfAnnouncement = new LinkedHashSet<>();
 
-    Pushes(Loop loop, Children children, EarlyChunks early) {
+    Pushes(RelayLoop loop, Children children, EarlyChunks early) {
         this.early = early;
         this.loop = loop;
         this.children = children;

@@ -19,7 +19,7 @@ import tipfleet.storage.blockfile.ChunkDigests;
 
 /** One node's part in spreading blocks. Any thread may call it; its state belongs to one event loop. */
 public final class Relay implements AutoCloseable {
-    private final Loop loop;
+    private final RelayLoop loop;
     private final Uploads uploads;
     private final Downloads downloads;
     private final Pusher pusher;
@@ -28,7 +28,7 @@ public final class Relay implements AutoCloseable {
 
     private Relay(Network network, int port, EventLoop eventLoop, RelayStorage files, PrometheusRegistry registry) {
         RelayMetrics metrics = new RelayMetrics(registry);
-        loop = new Loop(eventLoop);
+        loop = new RelayLoop(eventLoop);
         Children children = new Children(metrics);
         pusher = new Pusher(loop, children, metrics);
         uploads = new Uploads(loop, new ShareOpener(files), children, metrics);
@@ -94,7 +94,7 @@ public final class Relay implements AutoCloseable {
      * its digests, and may rename the file.
      */
     public void announce(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
-        Share share = ShareOpener.openWhole(block.hash(), manifest, file);
+        OfferedBlock share = ShareOpener.openWhole(block.hash(), manifest, file);
         loop.execute(() -> {
             pusher.announce(new Message.Announce(block.hash(), manifest));
             offer(share);
@@ -103,7 +103,7 @@ public final class Relay implements AutoCloseable {
 
     /** Offers a block that is not pushed: one that most replicas have, or do not want yet. It goes only to those that ask. */
     public void seed(BlockInfo block, ChunkDigests manifest, Path file) throws IOException {
-        Share share = ShareOpener.openWhole(block.hash(), manifest, file);
+        OfferedBlock share = ShareOpener.openWhole(block.hash(), manifest, file);
         share.offers.startRationing();
         loop.execute(() -> offer(share));
     }
@@ -128,7 +128,7 @@ public final class Relay implements AutoCloseable {
         listener.close();
     }
 
-    private void offer(Share share) {
+    private void offer(OfferedBlock share) {
         share.pinned = true;
         uploads.share(share);
         uploads.unpinSoon(share);

@@ -28,7 +28,7 @@ final class ShareOpener {
     }
 
     /** Reading the whole file finds damage before a peer does, and warms the cache for the event loop's sends. */
-    Optional<Share> open(Hash block, Hash digest) throws IOException {
+    Optional<OfferedBlock> open(Hash block, Hash digest) throws IOException {
         Optional<Path> path = files.find(block);
         if (path.isEmpty()) {
             return Optional.empty();
@@ -51,15 +51,15 @@ final class ShareOpener {
         }
     }
 
-    static Share openWhole(Hash block, ChunkDigests manifest, Path path) throws IOException {
+    static OfferedBlock openWhole(Hash block, ChunkDigests manifest, Path path) throws IOException {
         long sizeBytes = Files.size(path);
-        Share share = new Share(block, manifest, new ChunkFile(FileChannel.open(path), sizeBytes));
+        OfferedBlock share = new OfferedBlock(block, manifest, new ChunkFile(FileChannel.open(path), sizeBytes));
         share.offers.hold(0, manifest.count());
         return share;
     }
 
     /** Whether a chunk that a sink complained of is sound here, and so was damaged on its way. */
-    boolean recheck(Share share, int chunk) {
+    boolean recheck(OfferedBlock share, int chunk) {
         boolean sound = share.file.recheck(chunk, share.manifest);
         if (!sound) {
             files.damaged(share.block);

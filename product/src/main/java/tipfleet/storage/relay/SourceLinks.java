@@ -22,7 +22,7 @@ final class SourceLinks {
     /** A peer that is no longer a source stays connected this long: to finish its blocks, and in case it returns. */
     private static final Duration RETIREMENT = Duration.ofSeconds(10);
 
-    private final Loop loop;
+    private final RelayLoop loop;
     private final BiFunction<Endpoint, Consumer<Channel>, Dialer> dial;
     private final Connection.Handler handler;
     private final Runnable changed;
@@ -33,7 +33,7 @@ final class SourceLinks {
 
     /** @param changed runs when {@link #connected} may have grown */
     SourceLinks(
-            Loop loop,
+            RelayLoop loop,
             BiFunction<Endpoint, Consumer<Channel>, Dialer> dial,
             Connection.Handler handler,
             Runnable changed) {

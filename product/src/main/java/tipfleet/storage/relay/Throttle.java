@@ -11,10 +11,10 @@ final class Throttle {
     private static final long MAX_CREDIT_NANOS = 5_000_000;
     private static final long MAX_DEBT_NANOS = 50_000_000;
 
-    private final Credit credit;
+    private final TimeBudget credit;
 
     Throttle(long nowNanos) {
-        credit = new Credit(MAX_CREDIT_NANOS, MAX_DEBT_NANOS, nowNanos);
+        credit = new TimeBudget(MAX_CREDIT_NANOS, MAX_DEBT_NANOS, nowNanos);
     }
 
     /** With little to spare, the cap on debt still lets a chunk go every 50 ms. */

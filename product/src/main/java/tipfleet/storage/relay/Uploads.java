@@ -33,12 +33,12 @@ final class Uploads implements Connection.Handler {
 
     private record Waiting(Connection sink, Message.Request request) {}
 
-    private final Loop loop;
+    private final RelayLoop loop;
     private final ShareOpener opener;
     private final Children children;
     private final RelayMetrics metrics;
     private final Map<Connection, Set<Hash>> wants = new LinkedHashMap<>();
-    private final Map<Hash, Share> shares = new HashMap<>();
+    private final Map<Hash, OfferedBlock> shares = new HashMap<>();
     private final Set<Hash> opening = new HashSet<>();
     private final Queue<Waiting> throttled = new ArrayDeque<>();
     private final Throttle throttle = new Throttle(System.nanoTime());
@@ -47,7 +47,7 @@ final class Uploads implements Connection.Handler {
     private boolean closed;
     private volatile boolean answersQueries;
 
-    Uploads(Loop loop, ShareOpener opener, Children children, RelayMetrics metrics) {
+    Uploads(RelayLoop loop, ShareOpener opener, Children children, RelayMetrics metrics) {
         this.children = children;
         this.loop = loop;
         this.opener = opener;
@@ -65,8 +65,8 @@ final class Uploads implements Connection.Handler {
     }
 
     /** Offers a file in place of any other copy of it. */
-    void share(Share share) {
-        Share replaced = shares.put(share.digest, share);
+    void share(OfferedBlock share) {
+        OfferedBlock replaced = shares.put(share.digest, share);
         if (replaced != null) {
             replaced.file.release();
         }
@@ -78,23 +78,23 @@ final class Uploads implements Connection.Handler {
         withdrawIfUnused(share);
     }
 
-    void gained(Share share, int chunk) {
+    void gained(OfferedBlock share, int chunk) {
         share.offers.hold(chunk, chunk + 1);
         if (share.offers.hasSinks()) {
             announceSoon.run();
         }
     }
 
-    void unpinSoon(Share share) {
+    void unpinSoon(OfferedBlock share) {
         loop.after(LINGER.toNanos(), () -> unpin(share));
     }
 
-    void unpin(Share share) {
+    void unpin(OfferedBlock share) {
         share.pinned = false;
         withdrawIfUnused(share);
     }
 
-    void withdraw(Share share) {
+    void withdraw(OfferedBlock share) {
         if (shares.remove(share.digest, share)) {
             share.file.release();
         }
@@ -131,7 +131,7 @@ final class Uploads implements Connection.Handler {
             sink.reject("it wants more than " + MAX_WANTS + " blocks at once");
             return;
         }
-        Share share = shares.get(want.digest());
+        OfferedBlock share = shares.get(want.digest());
         if (share != null) {
             join(share, sink);
         } else if (opening.add(want.digest())) {
@@ -156,7 +156,7 @@ final class Uploads implements Connection.Handler {
                 });
     }
 
-    private void join(Share share, Connection sink) {
+    private void join(OfferedBlock share, Connection sink) {
         share.offers.join(sink);
         sink.send(new Message.Manifest(share.manifest));
         announceSoon.run();
@@ -164,21 +164,21 @@ final class Uploads implements Connection.Handler {
 
     private void unwant(Connection sink, Hash digest) {
         wants.getOrDefault(sink, new HashSet<>()).remove(digest);
-        Share share = shares.get(digest);
+        OfferedBlock share = shares.get(digest);
         if (share != null) {
             share.offers.leave(sink);
             withdrawIfUnused(share);
         }
     }
 
-    private void withdrawIfUnused(Share share) {
+    private void withdrawIfUnused(OfferedBlock share) {
         if (closed || (!share.pinned && !share.offers.hasSinks())) {
             withdraw(share);
         }
     }
 
     private void announce() {
-        for (Share share : shares.values()) {
+        for (OfferedBlock share : shares.values()) {
             share.offers.announce((sink, chunks) -> sink.send(new Message.Have(share.digest, chunks)));
         }
     }
@@ -211,7 +211,7 @@ final class Uploads implements Connection.Handler {
     }
 
     private void send(Connection sink, Message.Request request) {
-        Share share = shares.get(request.digest());
+        OfferedBlock share = shares.get(request.digest());
         if (share == null || !share.offers.holds(request.chunk())) {
             sink.send(new Message.Declined(request.digest(), request.chunk()));
             return;
@@ -226,7 +226,7 @@ final class Uploads implements Connection.Handler {
     }
 
     private void recheck(Connection sink, Message.Corrupt corrupt) {
-        Share share = shares.get(corrupt.digest());
+        OfferedBlock share = shares.get(corrupt.digest());
         if (share == null || !share.offers.holds(corrupt.chunk())) {
             return;
         }

@@ -29,7 +29,7 @@ public final class MappedFile implements PartBytes {
     private static final MethodHandle MADVISE =
             Libc.function("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
-    private final References references = new References();
+    private final ReferenceCount references = new ReferenceCount();
     private final Arena arena = Arena.ofShared();
     private final MemorySegment bytes;
     private final Runnable release = this::release;

@@ -24,7 +24,7 @@ public final class PartWriter {
 
     private static final int PAGE_BYTES = 3500;
     private static final int FLUSH_BYTES = 96 * 1024;
-    private static final int LONGEST_ENTRY_BYTES = 64 + Reduction.LARGEST_WHOLE_BYTES;
+    private static final int LONGEST_ENTRY_BYTES = 64 + CompactionFilter.LARGEST_WHOLE_BYTES;
 
     /** Told before each write how long the file is about to be. It may refuse, or pause the writer. */
     @FunctionalInterface

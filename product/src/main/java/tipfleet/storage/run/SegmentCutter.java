@@ -206,7 +206,7 @@ public final class SegmentCutter {
             if (buffer != null && bucket != null) {
                 boolean withBody = whole
                         && length < SortBuffer.LONGEST_VALUE_BYTES
-                        && copies * length <= Reduction.LARGEST_WHOLE_BYTES
+                        && copies * length <= CompactionFilter.LARGEST_WHOLE_BYTES
                         && bucket.bytesAt(height) < slotBytes;
                 int bodyBytes = withBody ? length : 0;
                 buffer.add(bucket, bytes, keyAt, height, index, TransactionValue.POINTER_BYTES + bodyBytes)

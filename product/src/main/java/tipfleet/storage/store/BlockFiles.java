@@ -131,7 +131,7 @@ final class BlockFiles implements AutoCloseable {
     List<IndexedBlock> loadMarked(Set<Hash> logged) throws IOException {
         List<IndexedBlock> blocks = new ArrayList<>();
         for (Path path : StoreFolder.list(folder.markers())) {
-            Marker marker = Marker.parse(path.getFileName().toString());
+            BlockMarker marker = BlockMarker.parse(path.getFileName().toString());
             if (marker == null || !logged.contains(marker.hash())) {
                 IndexedBlock block = marker == null ? null : load(marker);
                 if (block == null) {
@@ -243,7 +243,7 @@ final class BlockFiles implements AutoCloseable {
         open.close();
     }
 
-    private @Nullable IndexedBlock load(Marker marker) throws IOException {
+    private @Nullable IndexedBlock load(BlockMarker marker) throws IOException {
         try {
             BlockInfo block = BlockFile.describe(folder.block(marker.hash()), marker.hash(), marker.digest());
             if (block.sizeBytes() != marker.sizeBytes()) {

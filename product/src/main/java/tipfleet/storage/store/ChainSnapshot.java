@@ -20,7 +20,7 @@ import tipfleet.storage.blockfile.EncodedTransaction;
 import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.HistoryUnavailableException;
-import tipfleet.storage.run.References;
+import tipfleet.storage.run.ReferenceCount;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.Search;
 
@@ -31,7 +31,7 @@ import tipfleet.storage.run.Search;
  * pinned. When blocks that were final at the pin are sealed, reads skip them, and their files may be evicted.
  */
 final class ChainSnapshot implements Snapshot {
-    private final References pins = new References();
+    private final ReferenceCount pins = new ReferenceCount();
     private final BlockHeader header;
     private final IndexedBlock[] newestFirst;
     private final ChainFilters transactionFilters;

@@ -3,13 +3,13 @@ package tipfleet.storage.store;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
-import tipfleet.storage.run.References;
+import tipfleet.storage.run.ReferenceCount;
 
 /**
  * A block of the window, which is searched through its own index. Only the holder of a reference may read
  * that: see {@link Indexes}.
  */
-record IndexedBlock(BlockFile file, BlockIndex index, References references, Runnable onUnused)
+record IndexedBlock(BlockFile file, BlockIndex index, ReferenceCount references, Runnable onUnused)
         implements AutoCloseable {
     BlockInfo info() {
         return file.info();

@@ -6,7 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
-import tipfleet.storage.run.References;
+import tipfleet.storage.run.ReferenceCount;
 
 /**
  * Memory for the indexes of the window's blocks. An index lives for a minute or two. On the heap that is
@@ -30,13 +30,13 @@ final class Indexes implements AutoCloseable {
     @SuppressWarnings("MustBeClosedChecker") // The arena outlives the call, until its block is retired.
     IndexedBlock load(BlockFile file) throws IOException {
         if (!offHeap) {
-            return new IndexedBlock(file, file.loadIndex(), new References(), () -> {});
+            return new IndexedBlock(file, file.loadIndex(), new ReferenceCount(), () -> {});
         }
         freeUnused();
         Arena arena = Arena.ofShared();
         try {
             BlockIndex index = file.loadIndex(bytes -> arena.allocate(bytes).asByteBuffer());
-            return new IndexedBlock(file, index, new References(), () -> retire(arena));
+            return new IndexedBlock(file, index, new ReferenceCount(), () -> retire(arena));
         } catch (IOException | RuntimeException e) {
             arena.close();
             throw e;

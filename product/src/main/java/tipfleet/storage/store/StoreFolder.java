@@ -59,7 +59,7 @@ record StoreFolder(Path root) {
     }
 
     Path marker(BlockInfo block) {
-        return markers().resolve(Marker.of(block).toString());
+        return markers().resolve(BlockMarker.of(block).toString());
     }
 
     Path kept() {
@@ -87,7 +87,7 @@ record StoreFolder(Path root) {
     }
 
     Path staged(BlockInfo block) {
-        return staging().resolve(Marker.of(block).toString());
+        return staging().resolve(BlockMarker.of(block).toString());
     }
 
     /** The block that a file's name stands for, if any. */

@@ -63,7 +63,7 @@ class ImportPlanTest {
         BlockInfo next = chain.add(tip);
         chain.add(next);
 
-        ImportPlan plan = ImportPlan.of(chain.get(), stock(0, tip), new ImportPlan.Limits(16, 1));
+        ImportPlan plan = ImportPlan.of(chain.get(), contents(0, tip), new ImportPlan.Limits(16, 1));
 
         assertThat(plan.fetch()).containsExactly(next);
         assertThat(plan.discard()).isEmpty();
@@ -87,7 +87,7 @@ class ImportPlanTest {
     void replicaThatHasNotHeardTheChainDiscardsNothing() {
         BlockInfo served = chain.add(null);
 
-        assertThat(ImportPlan.of(Chain.EMPTY, stock(0, served), LIMITS).discard())
+        assertThat(ImportPlan.of(Chain.EMPTY, contents(0, served), LIMITS).discard())
                 .isEmpty();
     }
 
@@ -103,7 +103,7 @@ class ImportPlanTest {
 
         ImportPlan behind = plan(stored);
         ImportPlan informed = ImportPlan.of(
-                chain.get(), new Stock(0, log.subList(0, 50), Set.of(stored), List.of(), chain.get()), LIMITS);
+                chain.get(), new StoreContents(0, log.subList(0, 50), Set.of(stored), List.of(), chain.get()), LIMITS);
 
         assertThat(behind.logGap()).isTrue();
         assertThat(behind.discard()).isEmpty();
@@ -136,7 +136,7 @@ class ImportPlanTest {
         BlockInfo next = chain.add(block);
 
         assertThat(plan(files.toArray(BlockInfo[]::new)).fetch()).isEmpty();
-        assertThat(ImportPlan.of(chain.get(), stock(4, files.get(4), files.get(5)), LIMITS)
+        assertThat(ImportPlan.of(chain.get(), contents(4, files.get(4), files.get(5)), LIMITS)
                         .fetch())
                 .containsExactly(next);
     }
@@ -152,7 +152,7 @@ class ImportPlanTest {
 
         ImportPlan plan = ImportPlan.of(
                 chain.get(),
-                new Stock(0, List.of(), Set.of(first, second, tip, next), List.of(), stored),
+                new StoreContents(0, List.of(), Set.of(first, second, tip, next), List.of(), stored),
                 ImportPlan.Limits.DEFAULT);
 
         assertThat(plan.fetch()).containsExactly(head);
@@ -168,14 +168,14 @@ class ImportPlanTest {
         Chain lostIt =
                 Chain.EMPTY.apply(new ChainEvent.BlockRegistered(chain.block(10, served.parent()), Finality.NONE));
 
-        assertThat(ImportPlan.of(lostIt, stock(0, served), LIMITS).discard()).isEmpty();
+        assertThat(ImportPlan.of(lostIt, contents(0, served), LIMITS).discard()).isEmpty();
     }
 
     private ImportPlan plan(BlockInfo... files) {
-        return ImportPlan.of(chain.get(), stock(0, files), LIMITS);
+        return ImportPlan.of(chain.get(), contents(0, files), LIMITS);
     }
 
-    private Stock stock(long applied, BlockInfo... files) {
-        return new Stock(applied, List.of(), Set.of(files), List.of(), chain.get());
+    private StoreContents contents(long applied, BlockInfo... files) {
+        return new StoreContents(applied, List.of(), Set.of(files), List.of(), chain.get());
     }
 }

@@ -41,7 +41,7 @@ class ReplicaSessionTest implements SessionEffects {
     private final Tip first = chooseNext();
 
     private ReplicaSession session;
-    private Standing standing = Standing.AT_START;
+    private ServingState standing = ServingState.AT_START;
     private long servedEpoch = 1;
     private long now = SECOND;
     private long sequence;
@@ -350,7 +350,7 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     @Override
-    public void standingChanged(Standing changed) {
+    public void standingChanged(ServingState changed) {
         standing = changed;
     }
 

@@ -42,10 +42,10 @@ import tipfleet.runtime.os.Resources;
 /** What each issued folder may do at a server whose one route is for publishers. */
 class ClusterFolderTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
-    private static final Holder SERVER = new Holder("feed-0", FEED, "127.0.0.1");
-    private static final Holder PUBLISHING = new Holder("publisher", PUBLISHER, null);
-    private static final Holder WATCHING = new Holder("monitor", MONITOR, null);
-    private static final Holder REPLICAS = new Holder("replica", REPLICA, null);
+    private static final CredentialHolder SERVER = new CredentialHolder("feed-0", FEED, "127.0.0.1");
+    private static final CredentialHolder PUBLISHING = new CredentialHolder("publisher", PUBLISHER, null);
+    private static final CredentialHolder WATCHING = new CredentialHolder("monitor", MONITOR, null);
+    private static final CredentialHolder REPLICAS = new CredentialHolder("replica", REPLICA, null);
 
     private final Resources open = new Resources();
 
@@ -91,7 +91,7 @@ class ClusterFolderTest {
     @Test
     void internalPortTakesNoTokenAndNoOtherAuthority() throws Exception {
         ClusterFolder other = ClusterFolder.openOrCreate(folder.resolve("other"));
-        Holder host = new Holder("127.0.0.1", ANY, "127.0.0.1");
+        CredentialHolder host = new CredentialHolder("127.0.0.1", ANY, "127.0.0.1");
         other.issue(host);
         other.save();
         Network network = Network.loopback(Credentials.load(other.folder(host)));
@@ -194,11 +194,11 @@ class ClusterFolderTest {
     }
 
     /** The folder as its host has it, which later changes do not reach. */
-    private Path copy(Holder holder) throws IOException {
+    private Path copy(CredentialHolder holder) throws IOException {
         return copy(holder, Files.createDirectory(folder.resolve("copy-" + copies++)));
     }
 
-    private Path copy(Holder holder, Path target) throws IOException {
+    private Path copy(CredentialHolder holder, Path target) throws IOException {
         try (Stream<Path> files = Files.list(cluster.folder(holder))) {
             for (Path file : files.toList()) {
                 Files.copy(file, target.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);

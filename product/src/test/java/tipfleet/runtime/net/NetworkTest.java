@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.authority.ClusterFolder;
-import tipfleet.runtime.authority.Holder;
+import tipfleet.runtime.authority.CredentialHolder;
 import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Resources;
@@ -72,7 +72,7 @@ class NetworkTest {
         Endpoint server = listen(certified, 0).endpoint();
         dial(plain, server);
         dial(certified("theirs"), server);
-        Path otherSecret = certifiedFolder("ours", new Holder("other", CredentialRole.ANY, "127.0.0.1"));
+        Path otherSecret = certifiedFolder("ours", new CredentialHolder("other", CredentialRole.ANY, "127.0.0.1"));
         Credentials.generate().save(otherSecret);
         dial(Credentials.load(otherSecret), server);
         assertThat(echoed.poll(2, TimeUnit.SECONDS)).isNull();
@@ -184,10 +184,10 @@ class NetworkTest {
     }
 
     private Credentials issued(String cluster, CredentialRole role, String host) throws Exception {
-        return Credentials.load(certifiedFolder(cluster, new Holder(role.toString(), role, host)));
+        return Credentials.load(certifiedFolder(cluster, new CredentialHolder(role.toString(), role, host)));
     }
 
-    private Path certifiedFolder(String name, Holder holder) throws Exception {
+    private Path certifiedFolder(String name, CredentialHolder holder) throws Exception {
         plain.save(folder.resolve(name));
         ClusterFolder cluster = ClusterFolder.open(folder.resolve(name));
         cluster.issue(holder);

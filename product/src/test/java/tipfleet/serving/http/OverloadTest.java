@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import tipfleet.serving.admission.Rounds;
+import tipfleet.serving.admission.LoadShedder;
 import tipfleet.serving.rpc.JsonRpc;
 
 class OverloadTest {
@@ -17,7 +17,7 @@ class OverloadTest {
     private static final Duration LONG = Duration.ofSeconds(60);
 
     private long nowNanos;
-    private final Rounds rounds = new Rounds(DELAY, () -> nowNanos);
+    private final LoadShedder shedder = new LoadShedder(DELAY, () -> nowNanos);
 
     @Test
     void lastingOverloadIsRefusedInPartAndServiceThenReturns() throws IOException {
@@ -102,14 +102,14 @@ class OverloadTest {
     private List<Integer> refusedInRound(int turns, IntFunction<Duration> answering, Duration refusing) {
         List<Integer> refused = new ArrayList<>();
         for (int turn = 0; turn < turns; turn++) {
-            if (rounds.refusesNext()) {
+            if (shedder.refusesNext()) {
                 refused.add(turn);
                 nowNanos += refusing.toNanos();
             } else {
                 nowNanos += answering.apply(turn).toNanos();
             }
         }
-        rounds.end();
+        shedder.end();
         return refused;
     }
 }

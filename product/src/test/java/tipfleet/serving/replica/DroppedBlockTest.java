@@ -168,7 +168,7 @@ class DroppedBlockTest {
                 chainFile,
                 relay,
                 network,
-                new Stalls(null),
+                new ImportStalls(null),
                 ImportPlan.Limits.DEFAULT,
                 progress::set));
     }

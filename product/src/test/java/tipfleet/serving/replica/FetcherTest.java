@@ -37,7 +37,7 @@ import tipfleet.storage.store.Stores;
 
 class FetcherTest {
     private final Resources open = new Resources();
-    private final Stalls stalls = new Stalls(null);
+    private final ImportStalls stalls = new ImportStalls(null);
     private final Queue<Runnable> importer = new ConcurrentLinkedQueue<>();
     private Relay source;
     private Relay relay;

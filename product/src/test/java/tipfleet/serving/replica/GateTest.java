@@ -18,7 +18,7 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
-import tipfleet.protocol.replica.Standing;
+import tipfleet.protocol.replica.ServingState;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.TipGate.Admission;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -49,7 +49,7 @@ class GateTest implements Gate.Confirmer {
     @AfterEach
     void close() {
         admissions.stream().filter(Admitted.class::isInstance).forEach(admitted -> ((Admitted) admitted).close());
-        gate.standingChanged(Standing.AT_START);
+        gate.standingChanged(ServingState.AT_START);
         store.close();
     }
 
@@ -97,7 +97,7 @@ class GateTest implements Gate.Confirmer {
     }
 
     private void serve(long leaseEnd, Tip... tips) {
-        gate.standingChanged(new Standing(ReplicaState.SERVING, null, leaseEnd, List.of(tips), 2, 1, false, false));
+        gate.standingChanged(new ServingState(ReplicaState.SERVING, null, leaseEnd, List.of(tips), 2, 1, false, false));
     }
 
     @Override

@@ -143,7 +143,7 @@ class LogsTest {
     @Test
     void aPublishedBloomThatIsWrongHidesNothing() {
         rpc.add(
-                "{'header':{'logsBloom':" + Shapes.EMPTY_BLOOM + "}}",
+                "{'header':{'logsBloom':" + RpcObjects.EMPTY_BLOOM + "}}",
                 List.of(withLogs(4, "{'address':'$A','topics':['$X']}")));
 
         assertThat(rpc.result("eth_getLogs", "{}")).hasSize(1);

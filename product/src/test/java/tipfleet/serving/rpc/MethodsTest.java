@@ -113,7 +113,7 @@ class MethodsTest {
             {'blockHash':'%s','blockNumber':'0x64','transactionIndex':'0x1','transactionHash':'%s',
              'from':'%s','to':'%s','status':'0x1','type':'0x0','gasUsed':'0x1','effectiveGasPrice':'0x15',
              'cumulativeGasUsed':'0x2','contractAddress':null,'logsBloom':%s,'logs':[]}
-            """.formatted(blockHash(100), transactionHash(2), ALICE, BOB, Shapes.EMPTY_BLOOM)));
+            """.formatted(blockHash(100), transactionHash(2), ALICE, BOB, RpcObjects.EMPTY_BLOOM)));
         assertThat(rpc.result("eth_getBlockReceipts", "'0x64'").get(1)).isEqualTo(receipt);
     }
 

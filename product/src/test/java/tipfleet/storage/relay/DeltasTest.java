@@ -31,11 +31,11 @@ class DeltasTest implements RelayStorage {
         random.nextBytes(base);
         random.nextBytes(file);
         stored = Optional.of(Files.write(directory.resolve("base"), base));
-        List<Repeat> repeats = new ArrayList<>();
+        List<RepeatedRange> repeats = new ArrayList<>();
         for (int at = 0; at < 3 * CHUNK_BYTES - 600; at += random.nextInt(20)) {
             // One of them is longer than a chunk.
             int length = repeats.size() == 50 ? CHUNK_BYTES + 5_000 : random.nextInt(1, 600);
-            repeats.add(new Repeat(at, length, BASE, random.nextInt(base.length - length)));
+            repeats.add(new RepeatedRange(at, length, BASE, random.nextInt(base.length - length)));
             System.arraycopy(base, repeats.getLast().atInBase(), file, at, length);
             at += length;
         }

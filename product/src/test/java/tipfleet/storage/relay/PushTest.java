@@ -154,7 +154,7 @@ class PushTest {
         }
         feed.store(BLOCK);
         Deltas whole = new Deltas();
-        whole.add(new Repeat(0, BLOCK.bytes().length, base.info().hash(), 0));
+        whole.add(new RepeatedRange(0, BLOCK.bytes().length, base.info().hash(), 0));
 
         feed.pushStored(BLOCK, whole);
 

@@ -90,7 +90,7 @@ class PartFormatTest {
                     }
                 }
             }
-            new Reduction(policy, null)
+            new CompactionFilter(policy, null)
                     .write(RunKind.HISTORY, buffer.sorted(PART), new PartWriter(PART, SHARDS, file, _ -> {}));
         }
         return Files.readAllBytes(path);

@@ -12,7 +12,7 @@ import tipfleet.storage.blockfile.EncodedTransaction;
  * (height and index) becomes: 9.4 and 9.1 whole, pointers to 8.7, 8.6 and 8.5, a {@link RunEntry#MORE} for block 8, and a
  * pointer to 7.3. So even an account in every payment takes a few hundred bytes a block.
  */
-public final class Reduction {
+public final class CompactionFilter {
     /** A transaction stays a pointer if its copies, one for each party, would take more than this. */
     static final int LARGEST_WHOLE_BYTES = 16 * 1024;
 
@@ -29,7 +29,7 @@ public final class Reduction {
     private final @Nullable Bodies bodies;
 
     /** Without {@code bodies}, pointers stay pointers. */
-    public Reduction(RunPolicy policy, @Nullable Bodies bodies) {
+    public CompactionFilter(RunPolicy policy, @Nullable Bodies bodies) {
         this.policy = policy;
         this.bodies = bodies;
     }

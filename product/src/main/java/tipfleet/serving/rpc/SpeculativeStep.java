@@ -10,14 +10,14 @@ import tipfleet.storage.history.OverlappedReads;
  * own. That lets the steps wait for old history side by side. A draft is used only if the step would surely have passed in
  * its turn, and otherwise the step is done again there. So the reply does not depend on what a replica has at hand (P1).
  */
-final class Draft {
+final class SpeculativeStep {
     /** Enough to read, search and write out all the logs of a block of Ethereum's size. */
     private static final int MOST_BYTES = 4 << 20;
 
     final ChainView chain;
     final ResultBuffer results = new ResultBuffer();
 
-    private Draft(ChainView request) {
+    private SpeculativeStep(ChainView request) {
         this.chain = request.withFreshBudgets();
         // So that the first item of a list gets no comma.
         results.json.raw("[");
@@ -28,16 +28,16 @@ final class Draft {
             List<T> steps,
             ChainView chain,
             ResultBuffer results,
-            BiConsumer<T, Draft> write,
-            BiConsumer<T, @Nullable Draft> use) {
+            BiConsumer<T, SpeculativeStep> write,
+            BiConsumer<T, @Nullable SpeculativeStep> use) {
         for (int from = 0; from < steps.size(); from += OverlappedReads.AT_ONCE) {
             List<T> next = steps.subList(from, Math.min(steps.size(), from + OverlappedReads.AT_ONCE));
             if (steps.size() == 1 || !chain.hasRoomFor(chain.withFreshBudgets()) || !results.hasRoom(2L * MOST_BYTES)) {
                 next.forEach(step -> use.accept(step, null));
                 continue;
             }
-            List<@Nullable Draft> drafts = OverlappedReads.each(next, MOST_BYTES, step -> {
-                Draft draft = new Draft(chain);
+            List<@Nullable SpeculativeStep> drafts = OverlappedReads.each(next, MOST_BYTES, step -> {
+                SpeculativeStep draft = new SpeculativeStep(chain);
                 try {
                     write.accept(step, draft);
                     return draft;

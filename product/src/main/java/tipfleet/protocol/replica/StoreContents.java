@@ -17,7 +17,7 @@ import tipfleet.protocol.chain.Settled;
  * @param remembered the chain that is on its disk
  * @param sealed how many of the applied entries the archive has
  */
-public record Stock(
+public record StoreContents(
         long applied,
         List<Settled> unapplied,
         Set<BlockInfo> files,
@@ -25,7 +25,8 @@ public record Stock(
         Chain remembered,
         long sealed) {
     /** For a store that stands in for the archive too. */
-    public Stock(long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed, Chain remembered) {
+    public StoreContents(
+            long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed, Chain remembered) {
         this(applied, unapplied, files, owed, remembered, applied);
     }
 }

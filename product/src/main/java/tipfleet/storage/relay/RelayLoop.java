@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 import tipfleet.runtime.os.Lifecycle;
 
 /** The one thread that owns a relay's state, and the way to do slow disk work away from it. */
-final class Loop {
-    private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
+final class RelayLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayLoop.class);
 
     interface DiskWork<T> {
         T run() throws IOException;
@@ -21,7 +21,7 @@ final class Loop {
 
     private final EventLoop eventLoop;
 
-    Loop(EventLoop eventLoop) {
+    RelayLoop(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
     }
 

@@ -20,7 +20,7 @@ import tipfleet.storage.store.StoredTransaction;
  * <p>A ledger with no gas is shown as one where each transaction uses one unit, priced at its fee. So the sum that
  * wallets do, {@code gasUsed * effectiveGasPrice}, gives the true fee. The other stand-ins are zero or empty.
  */
-final class Shapes {
+final class RpcObjects {
     /** No transaction or receipt is shorter: this much is hashes, an address and the names of required fields. */
     static final int LEAST_BYTES = 350;
 
@@ -49,7 +49,7 @@ final class Shapes {
     private final ResultBuffer results;
     private final JsonOut json;
 
-    Shapes(ResultBuffer results) {
+    RpcObjects(ResultBuffer results) {
         this.results = results;
         this.json = results.json;
     }

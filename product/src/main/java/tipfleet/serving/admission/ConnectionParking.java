@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  *
  * @param <C> a connection
  */
-public final class Crowd<C> {
+public final class ConnectionParking<C> {
     /** This many waiting connections are a crowd. Fewer are all answered within some 50 ms. */
     public static final int SIZE = 1000;
 
@@ -50,7 +50,7 @@ public final class Crowd<C> {
     private long firstParkedNanos;
 
     /** Each parked connection goes to one of the two consumers, once. */
-    public Crowd(LongSupplier nanoClock, Consumer<C> serve, Consumer<C> refuse) {
+    public ConnectionParking(LongSupplier nanoClock, Consumer<C> serve, Consumer<C> refuse) {
         clock = nanoClock;
         this.serve = serve;
         this.refuse = refuse;

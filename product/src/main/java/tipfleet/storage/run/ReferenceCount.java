@@ -3,7 +3,7 @@ package tipfleet.storage.run;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A count of references that starts at one, and stays at zero once it gets there. */
-public final class References {
+public final class ReferenceCount {
     private final AtomicInteger count = new AtomicInteger(1);
 
     public boolean tryRetain() {

@@ -7,17 +7,18 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 
 /** The name of an unsettled block's marker: what was registered about its file, which the file cannot vouch for. */
-record Marker(Hash hash, Hash digest, long sizeBytes) {
+record BlockMarker(Hash hash, Hash digest, long sizeBytes) {
     private static final Pattern NAME = Pattern.compile("(0x[0-9a-f]{64})\\.(0x[0-9a-f]{64})\\.([0-9]{1,10})");
 
-    static Marker of(BlockInfo block) {
-        return new Marker(block.hash(), block.digest(), block.sizeBytes());
+    static BlockMarker of(BlockInfo block) {
+        return new BlockMarker(block.hash(), block.digest(), block.sizeBytes());
     }
 
-    static @Nullable Marker parse(String name) {
+    static @Nullable BlockMarker parse(String name) {
         Matcher parts = NAME.matcher(name);
         return parts.matches()
-                ? new Marker(Hash.parse(parts.group(1)), Hash.parse(parts.group(2)), Long.parseLong(parts.group(3)))
+                ? new BlockMarker(
+                        Hash.parse(parts.group(1)), Hash.parse(parts.group(2)), Long.parseLong(parts.group(3)))
                 : null;
     }
 

@@ -11,7 +11,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.leader.FleetStatus.Wait;
 
 /** Accounts for the time between one tip and the next. */
-final class Standstill {
+final class TipWaitAccounting {
     private static final long SLOW = Timing.SECOND;
     private static final int REPLICAS_NAMED = 4;
 

@@ -19,7 +19,7 @@ import tipfleet.protocol.replica.Confirmation.Refusal;
  * @param pollFailed whether a poll has found no majority since the last grant
  * @param forkTooDeep whether the ledger has left the chain by a fork that the fleet cannot follow
  */
-public record Standing(
+public record ServingState(
         ReplicaState state,
         @Nullable Refusal refusal,
         long leaseEnd,
@@ -28,8 +28,8 @@ public record Standing(
         long servedEpoch,
         boolean pollFailed,
         boolean forkTooDeep) {
-    public static final Standing AT_START =
-            new Standing(ReplicaState.CATCHING_UP, Refusal.CUT_OFF, Timing.LONG_AGO, List.of(), 0, 0, false, false);
+    public static final ServingState AT_START =
+            new ServingState(ReplicaState.CATCHING_UP, Refusal.CUT_OFF, Timing.LONG_AGO, List.of(), 0, 0, false, false);
 
     public @Nullable Refusal refusalAt(long now) {
         return refusal == null && now >= leaseEnd ? Refusal.CUT_OFF : refusal;

@@ -5,7 +5,7 @@ package tipfleet.storage.relay;
  * chunk again at each hop. So the window grows while chunks come about as quickly as they ever did, and shrinks when
  * they take longer.
  */
-final class Pace {
+final class RequestWindow {
     static final int CATCH_UP_WINDOW = 8;
     private static final int MAX_WINDOW = 16;
     private static final int MIN_WINDOW = 2;

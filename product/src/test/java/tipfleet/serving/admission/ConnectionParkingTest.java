@@ -12,18 +12,19 @@ import org.junit.jupiter.api.Test;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 
-class CrowdTest {
+class ConnectionParkingTest {
     private static final int MANY = 2000;
 
     private long nowNanos;
     private final List<Integer> served = new ArrayList<>();
     private final List<Integer> refused = new ArrayList<>();
-    private final Crowd<Integer> crowd = new Crowd<>(() -> nowNanos, served::add, refused::add);
+    private final ConnectionParking<Integer> parking =
+            new ConnectionParking<>(() -> nowNanos, served::add, refused::add);
 
     @Test
     void fewerThanACrowdAreServedInOrderHoweverLongTheyStay() {
         for (int round = 0; round < 100; round++) {
-            assertThat(parkedInRound(Crowd.SIZE - 1, 100)).isZero();
+            assertThat(parkedInRound(ConnectionParking.SIZE - 1, 100)).isZero();
         }
     }
 
@@ -55,16 +56,18 @@ class CrowdTest {
     @Test
     void lastingCrowdIsParkedAndThenRefusedTogetherWhileAFewAreServed() {
         gather();
-        assertThat(parkedInRound(MANY, 0)).isEqualTo(MANY - Crowd.TURNS_PER_ROUND);
+        assertThat(parkedInRound(MANY, 0)).isEqualTo(MANY - ConnectionParking.TURNS_PER_ROUND);
 
         for (int millis = 1; millis < 1000; millis++) {
-            assertThat(parkedInRound(Crowd.TURNS_PER_ROUND, 1)).isZero();
+            assertThat(parkedInRound(ConnectionParking.TURNS_PER_ROUND, 1)).isZero();
         }
         assertThat(refused).isEmpty();
-        parkedInRound(Crowd.TURNS_PER_ROUND, 1);
+        parkedInRound(ConnectionParking.TURNS_PER_ROUND, 1);
 
         assertThat(refused)
-                .isEqualTo(IntStream.range(Crowd.TURNS_PER_ROUND, MANY).boxed().toList());
+                .isEqualTo(IntStream.range(ConnectionParking.TURNS_PER_ROUND, MANY)
+                        .boxed()
+                        .toList());
         assertThat(served).isEmpty();
         assertThat(parkedInRound(MANY, 0)).as("those who come back at once").isPositive();
     }
@@ -74,8 +77,8 @@ class CrowdTest {
         gather();
         int parked = parkedInRound(MANY, 0);
 
-        while (crowd.hasParked()) {
-            crowd.attend();
+        while (parking.hasParked()) {
+            parking.attend();
         }
 
         assertThat(served).hasSize(parked).startsWith(MANY - 1, MANY - 2).doesNotHaveDuplicates();
@@ -143,15 +146,15 @@ class CrowdTest {
     private int parkedInRound(int turns, int millis) {
         int parked = 0;
         for (int turn = 0; turn < turns; turn++) {
-            if (crowd.parksNext()) {
-                crowd.park(turn);
+            if (parking.parksNext()) {
+                parking.park(turn);
                 parked++;
             }
             nowNanos += Duration.ofMillis(millis).toNanos() / turns;
         }
-        crowd.endRound();
-        if (crowd.hasParked()) {
-            crowd.attend();
+        parking.endRound();
+        if (parking.hasParked()) {
+            parking.attend();
         }
         return parked;
     }

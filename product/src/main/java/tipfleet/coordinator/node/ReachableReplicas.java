@@ -6,14 +6,14 @@ import tipfleet.protocol.Timing;
 
 /**
  * How many replicas this node could lead. A leader that keeps its quorum but has lost the replicas gives way to a node
- * whose audience is much larger. One thread looks; any may read the size.
+ * that reaches many more. One thread looks; any may read the size.
  *
  * <p>Working links are the lasting measure. They are equal on all nodes when it is the replicas that have died or paused, so
  * that moves no leadership. But a cut shows in them only after 1.4 s, which is nearly a whole lease. So a leader from which
  * most renewals have stopped counts only those that still come, for a few seconds. Paused replicas look the same, which is
  * why it does so only once in a while.
  */
-final class Audience {
+final class ReachableReplicas {
     static final long LOOK_INTERVAL = 100 * Timing.MILLISECOND;
 
     private static final long QUIET = 2 * Timing.RENEWAL_INTERVAL;
@@ -31,7 +31,7 @@ final class Audience {
     private long doubtedAt = Timing.LONG_AGO;
     private volatile int stillHeard = Integer.MAX_VALUE;
 
-    Audience(IntSupplier openLinks, LongToIntFunction heardSince) {
+    ReachableReplicas(IntSupplier openLinks, LongToIntFunction heardSince) {
         this.openLinks = openLinks;
         this.heardSince = heardSince;
     }

@@ -18,17 +18,17 @@ import tipfleet.storage.store.Snapshot;
  *
  * <pre>
  * 7 - 8 - 9' - 10' - 11'     the tip's chain
- *      \- 9 - 10             the trail 10, 9, 8 gives the fork: abandoned 10 and 9, ancestor 8
+ *      \- 9 - 10             the locator 10, 9, 8 gives the fork: abandoned 10 and 9, ancestor 8
  * </pre>
  */
-public record Trail(List<BlockName> newestFirst) {
+public record BlockLocator(List<BlockName> newestFirst) {
     private static final int MOST_ANCESTORS = 16;
 
     /** Far more than any fork that a fleet follows. */
     private static final int DEEPEST_FORK = 1024;
 
     /**
-     * How a trail has left the chain.
+     * How a locator has left the chain.
      *
      * @param abandoned newest first
      * @param ancestor the newest block on both; null if the branch is not known that far down
@@ -36,7 +36,7 @@ public record Trail(List<BlockName> newestFirst) {
     public record Fork(List<BlockName> abandoned, @Nullable BlockName ancestor) {}
 
     /** The trail of a client that has been told of that block of the tip's chain. */
-    public static Trail at(BlockName last, Admitted at) {
+    public static BlockLocator at(BlockName last, Admitted at) {
         List<BlockName> names = new ArrayList<>(List.of(last));
         long lowest = Math.max(Math.max(0, at.tip().finalHeight()), last.height() - MOST_ANCESTORS);
         for (long height = last.height() - 1; height >= lowest; height--) {
@@ -45,14 +45,14 @@ public record Trail(List<BlockName> newestFirst) {
                 names.add(BlockName.of(block));
             }
         }
-        return new Trail(names);
+        return new BlockLocator(names);
     }
 
     /** Reads {@link #toString}. The empty text gives null. */
-    public static @Nullable Trail parse(String text) {
+    public static @Nullable BlockLocator parse(String text) {
         return text.isEmpty()
                 ? null
-                : new Trail(Arrays.stream(text.split(",", -1))
+                : new BlockLocator(Arrays.stream(text.split(",", -1))
                         .map(name -> Objects.requireNonNull(BlockName.parse(name)))
                         .toList());
     }

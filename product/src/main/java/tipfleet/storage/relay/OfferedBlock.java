@@ -4,7 +4,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.ChunkDigests;
 
 /** A block file, whole or still arriving, that this node offers to its sinks. It owns one reference to the file. */
-final class Share {
+final class OfferedBlock {
     final Hash block;
     final Hash digest;
     final ChunkDigests manifest;
@@ -14,7 +14,7 @@ final class Share {
     /** Whether it stays open while no sink wants it. */
     boolean pinned;
 
-    Share(Hash block, ChunkDigests manifest, ChunkFile file) {
+    OfferedBlock(Hash block, ChunkDigests manifest, ChunkFile file) {
         this.block = block;
         this.digest = manifest.root();
         this.manifest = manifest;

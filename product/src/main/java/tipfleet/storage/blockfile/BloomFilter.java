@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
  * A Bloom filter that keeps all of a key's bits in one word, so asking a block costs one cache miss. At 16 bits a key
  * it passes about one absent key in 200.
  */
-public final class Filter {
+public final class BloomFilter {
     private static final int KEYS_PER_WORD = 4;
     private static final int BITS_SET = 5;
 
@@ -15,13 +15,13 @@ public final class Filter {
     private final MemorySegment memory;
 
     /** Works on the buffer's remaining bytes, in place. */
-    Filter(ByteBuffer words) {
+    BloomFilter(ByteBuffer words) {
         this.words = words.slice();
         memory = MemorySegment.ofBuffer(words);
     }
 
-    static Filter forKeys(int count) {
-        return new Filter(ByteBuffer.allocate((count / KEYS_PER_WORD + 1) * Long.BYTES));
+    static BloomFilter forKeys(int count) {
+        return new BloomFilter(ByteBuffer.allocate((count / KEYS_PER_WORD + 1) * Long.BYTES));
     }
 
     int sizeBytes() {
@@ -42,7 +42,7 @@ public final class Filter {
     }
 
     /** A bit for each of up to 32 filters that may contain the key, with the lowest for that at {@code from}. */
-    static int askAll(Filter[] filters, int from, int to, long fingerprint) {
+    static int askAll(BloomFilter[] filters, int from, int to, long fingerprint) {
         long bits = bits(fingerprint);
         int passed = 0;
         for (int i = from; i < to; i++) {

@@ -7,7 +7,7 @@ import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.Registered;
 
 /** Who holds what, in a form whose questions cost the same at any size of fleet. Answers are orders, or 0. */
-final class Census {
+final class HoldingCounts {
     private final Policy policy;
     private final Replay log;
     private final Feeds feeds;
@@ -22,7 +22,7 @@ final class Census {
 
     private record Count(ReplicaState state, boolean drained, long progress, boolean complete) {}
 
-    Census(Policy policy, Replay log, Feeds feeds) {
+    HoldingCounts(Policy policy, Replay log, Feeds feeds) {
         this.feeds = feeds;
         this.policy = policy;
         this.log = log;

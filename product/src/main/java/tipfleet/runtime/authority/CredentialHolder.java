@@ -11,9 +11,9 @@ import tipfleet.runtime.os.SetupException;
  * @param name the folder's name
  * @param host the name or address by which it is reached; null for a group of any size, such as all replicas
  */
-public record Holder(
+public record CredentialHolder(
         String name, CredentialRole role, @Nullable String host) {
-    public Holder {
+    public CredentialHolder {
         if (!Hosts.isValid(name) || (host != null && !Hosts.isValid(host))) {
             throw new SetupException("'" + (Hosts.isValid(name) ? host : name) + "' is not a name or an IP address");
         }

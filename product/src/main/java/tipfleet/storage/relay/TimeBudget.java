@@ -1,12 +1,12 @@
 package tipfleet.storage.relay;
 
 /** Time that builds up as it passes, and is spent on chunks. Both the savings and the debt are bounded. Pure. */
-final class Credit {
+final class TimeBudget {
     private final long maxSavedNanos;
     private final long maxDebtNanos;
     private long paidUntilNanos;
 
-    Credit(long maxSavedNanos, long maxDebtNanos, long nowNanos) {
+    TimeBudget(long maxSavedNanos, long maxDebtNanos, long nowNanos) {
         this.maxSavedNanos = maxSavedNanos;
         this.maxDebtNanos = maxDebtNanos;
         paidUntilNanos = nowNanos;

@@ -5,28 +5,28 @@ import static tipfleet.protocol.Timing.SECOND;
 
 import org.junit.jupiter.api.Test;
 
-class AudienceTest {
+class ReachableReplicasTest {
     private int renewing = 10;
     private int links = 10;
     private long now;
-    private final Audience audience = new Audience(() -> links, since -> renewing);
+    private final ReachableReplicas reachable = new ReachableReplicas(() -> links, since -> renewing);
 
     @Test
     void aLeaderThatMostHaveStoppedRenewingWithDoubtsItselfOnce() {
         pass(true, 2);
         renewing = 5;
         pass(true, 2);
-        assertThat(audience.size()).isEqualTo(10);
+        assertThat(reachable.size()).isEqualTo(10);
 
         renewing = 4;
         pass(true, 1);
-        assertThat(audience.size()).isEqualTo(4);
+        assertThat(reachable.size()).isEqualTo(4);
         pass(false, 1);
-        assertThat(audience.size()).as("so that it is not made the heir").isEqualTo(4);
+        assertThat(reachable.size()).as("so that it is not made the heir").isEqualTo(4);
 
         for (int second = 0; second < 20; second++) {
             pass(true, second == 0 ? 4 : 1);
-            assertThat(audience.size()).isEqualTo(10);
+            assertThat(reachable.size()).isEqualTo(10);
         }
     }
 
@@ -34,7 +34,7 @@ class AudienceTest {
     void aFollowerExpectsNoRenewals() {
         renewing = 0;
         pass(false, 10);
-        assertThat(audience.size()).isEqualTo(10);
+        assertThat(reachable.size()).isEqualTo(10);
     }
 
     @Test
@@ -42,8 +42,8 @@ class AudienceTest {
         renewing = 0;
         for (int look = 0; look < 10; look++) {
             now += SECOND;
-            audience.look(true, now);
-            assertThat(audience.size()).isEqualTo(10);
+            reachable.look(true, now);
+            assertThat(reachable.size()).isEqualTo(10);
         }
     }
 
@@ -53,15 +53,15 @@ class AudienceTest {
         for (int look = 0; look < 50; look++) {
             links += look < 20 ? 100 : 0;
             renewing = links / 3;
-            now += Audience.LOOK_INTERVAL;
-            audience.look(true, now);
-            assertThat(audience.size()).isEqualTo(links);
+            now += ReachableReplicas.LOOK_INTERVAL;
+            reachable.look(true, now);
+            assertThat(reachable.size()).isEqualTo(links);
         }
     }
 
     private void pass(boolean leading, int seconds) {
-        for (long end = now + seconds * SECOND; now < end; now += Audience.LOOK_INTERVAL) {
-            audience.look(leading, now);
+        for (long end = now + seconds * SECOND; now < end; now += ReachableReplicas.LOOK_INTERVAL) {
+            reachable.look(leading, now);
         }
     }
 }

@@ -5,13 +5,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Holds imports up on purpose, for drills. Renewals and relaying go on, as they would behind a stuck disk. */
-final class Stalls {
+final class ImportStalls {
     private static final Duration POLL = Duration.ofMillis(10);
 
     private final ReplicaSettings.@Nullable Drills drills;
     private volatile long untilNanos = System.nanoTime();
 
-    Stalls(ReplicaSettings.@Nullable Drills drills) {
+    ImportStalls(ReplicaSettings.@Nullable Drills drills) {
         this.drills = drills;
     }
 

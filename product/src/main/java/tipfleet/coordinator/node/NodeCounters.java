@@ -8,7 +8,7 @@ import tipfleet.protocol.Timing;
 import tipfleet.runtime.net.Link;
 
 /** Counts of a node's work since it started, and when it last heard on each replica's link. Safe for any thread. */
-final class Traffic {
+final class NodeCounters {
     /** Two heartbeats and a little. A leader hands over 2 s after that, so the tip stands still for under 3 s. */
     private static final long FEED_SILENCE = 2 * Timing.RENEWAL_INTERVAL + 50 * Timing.MILLISECOND;
 

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  * little time for answers. Refusals therefore get a fixed share of the time, and the rest are answered late,
  * unless that would be over a second late.
  */
-public final class Rounds {
+public final class LoadShedder {
     private static final int STRIKES_BEFORE_REFUSING = 4;
     private static final int REFUSING_PERCENT = 5;
     private static final long LATEST_ANSWER_NANOS = Duration.ofSeconds(1).toNanos();
@@ -30,7 +30,7 @@ public final class Rounds {
     private long refusingNanos;
     private boolean refusing;
 
-    public Rounds(Duration queueDelay, LongSupplier nanoClock) {
+    public LoadShedder(Duration queueDelay, LongSupplier nanoClock) {
         delayNanos = queueDelay.toNanos();
         clock = nanoClock;
     }
