@@ -40,6 +40,7 @@ final class FakeReplica implements AutoCloseable {
     private final EventLoopGroup loop = Transport.eventLoops("fake-replica", 1);
     private final Channel listener;
     final AtomicInteger answers = new AtomicInteger();
+    final AtomicInteger lies = new AtomicInteger();
     volatile Mood mood = Mood.HONEST;
     volatile int tip;
 
@@ -93,7 +94,9 @@ final class FakeReplica implements AutoCloseable {
         Block block = ledger.block(sequence);
         PlainLedger.Answer answer = ledger.answer(path, block);
         String body = answer.body().toString();
-        var response = response(answer.status(), lying ? body.replace("failed", "success") : body);
+        String told = lying ? body.replace("failed", "success") : body;
+        lies.addAndGet(told.equals(body) ? 0 : 1);
+        var response = response(answer.status(), told);
         response.headers().set("Ledger-Block", block.height() + ":" + block.hash());
         response.headers().set("Ledger-Epoch", sequence);
         answers.incrementAndGet();

@@ -109,7 +109,8 @@ class LoadRunTest {
     void aWrongBodyIsCaughtAndItsReplicaNamed() throws Exception {
         LoadReport report = runUntilDone(settings(600, PATIENT, null), () -> {
             second.mood = Mood.LYING;
-            awaitAnswers(second, 300);
+            // Only about one answer in 300 has a failed payment to lie about.
+            await().atMost(Duration.ofSeconds(60)).until(() -> second.lies.get() > 0);
         });
 
         assertThat(report.wrong()).isPositive();

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import tipfleet.lab.record.Reply;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ForksIT {
     private static final int DEEPEST_FORK = 6;
+    private static final Duration TIP_LEASE = Duration.ofMillis(140);
     private static final int LOOKS_AT_EACH_TIP = 30;
 
     private final HandLedger ledger = new HandLedger();
@@ -108,6 +110,8 @@ class ForksIT {
             for (String follower : followers) {
                 fleet.pause(follower);
             }
+            // The stream keeps replica-0's tip lease renewed, and P3 lets it answer until that ends.
+            Thread.sleep(TIP_LEASE);
 
             assertAllRefuse();
             skipTo(lines, "event: unavailable");

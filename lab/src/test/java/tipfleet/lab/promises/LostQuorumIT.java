@@ -163,7 +163,10 @@ class LostQuorumIT {
         String strayFleet = created.out().replaceAll("(?s).*for fleet (\\w+).*", "$1");
         UpFleet.eventually(() -> Files.readString(log), text -> text.contains(strayFleet));
         advance();
-        assertThat(Http.get(fleet.url(C).resolve("/health/ready")).status()).isEqualTo(503);
+        // It logs its folder's fleet before it listens.
+        Http ready = UpFleet.eventually(() -> Http.get(fleet.url(C).resolve("/health/ready")), _ -> true);
+        assertThat(ready.status()).isEqualTo(503);
+        assertThat(fleet.isRunning(C)).isTrue();
         wipeAndRestart(C);
     }
 
