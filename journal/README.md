@@ -4,21 +4,22 @@ Each entry records one design decision: the problem, the options that were tried
 were wrong. An entry describes the code of its day, and is not kept up to date; [docs/](../docs) describes today's. Versions before
 0.4.0 appear only here. P1 to P5 are [the promises](../docs/promises.md).
 
-**Replaced** marks an entry whose mechanism is gone, and names the entry that took its place.
+**Replaced** marks a mechanism that is gone, and names the entry that took its place. In entries from before [tip leases](leases.md), a
+"lease" is what the manual now calls a replica lease, which up to 0.4.0 also let a replica answer without asking anybody.
 
 ## Agreeing on the tip
 
 | Entry | Outcome |
 | --- | --- |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
-| [Polls](polls.md) | Every read proves its tip by polling the coordinator nodes, so no clock can cause an older answer. Polls are now the fallback of [tip leases](leases.md). |
-| [Tip leases](leases.md) | A front holds a short lease, and checks its clock against a replica's, so the usual read leaves the coordinator alone. |
-| [Stragglers](stragglers.md) | The slowest 5% of replicas are benched after a short grace. Its fixed 200 ms is **replaced** by [a grace that follows the fleet](tip-lag-at-the-leader.md). |
+| [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. For busy fronts that is **replaced** by [tip leases](leases.md), and polls renew those and are their fallback. |
+| [Tip leases](leases.md) | A gateway holds a short lease, and checks its clock against a replica's, so the usual read leaves the coordinator alone. On one machine the median wait halved; no gain in the p99 was shown. |
+| [Stragglers](stragglers.md) | The slowest 5% of replicas are benched after a short grace. Its fixed 200 ms is **replaced** by [a grace that follows the fleet](tip-lag-at-the-leader.md), and its probation by [a shorter one](benching-less.md). |
 | [Benching less](benching-less.md) | Long probations kept over 1% of the fleet out and bought no lag. A late replica now returns as soon as it has caught up. |
 | [The leader's share of tip lag](tip-lag-at-the-leader.md) | Choosing a tip while the last replicas finish hides the archive's write. |
 | [Whole branches](whole-branches.md) | Staged blocks join the tree in one event, so the tip crosses a fork in one step. |
-| [Leased reads](leased-reads.md) | Of four ways to move the tip under read leases, a scheduled handover won. **Replaced** by [polls](polls.md). |
-| [Lease against confirm](lease-against-confirm.md) | Leases hid elections from clients, and became the default of two read modes. Both are **replaced** by [polls](polls.md). |
+| [Leased reads](leased-reads.md) | Of four ways to move the tip under read leases, a scheduled handover won. **Replaced** by [polls](polls.md) and [tip leases](leases.md). |
+| [Lease against confirm](lease-against-confirm.md) | Leases hid elections from clients, and became the default of two read modes. Both are **replaced** by [polls](polls.md) and [tip leases](leases.md). |
 
 ## The coordinator and its recovery
 
@@ -37,7 +38,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | Entry | Outcome |
 | --- | --- |
 | [The feed](feed.md) | Any number of feeds take posts, keep no state but their files, and wait for neither a replica nor the archive. |
-| [Pushing blocks](pushing-blocks.md) | New blocks go down four striped trees at one pace, and a fork's repeated payments go as references. |
+| [Pushing blocks](pushing-blocks.md) | New blocks go down four striped trees at one pace, and a fork's repeated payments go as references. Its pace and starting point are **replaced** by [pushing while posting](pushing-while-posting.md). |
 | [Pushing while posting](pushing-while-posting.md) | A block spreads from its first bytes, which pays for half the pace at the same tip lag. Overlapping a fork's posts lost. |
 | [Spreading blocks](spreading-blocks.md) | A pull mesh beat trees in a simulator. It now only repairs, and is otherwise **replaced** by [pushing](pushing-blocks.md). |
 | [Pacing blocks](pacing-blocks.md) | A hypervisor stops a small machine while a block arrives, and only pacing helps. Each replica's own pace is **replaced** by [the feed's](pushing-blocks.md). |
@@ -47,11 +48,11 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | Entry | Outcome |
 | --- | --- |
 | [The archive](archive.md) | One small object store, behind a marker that turns "empty" into "away", and a random id for each fleet. |
-| [Sharing history](sharing-history.md) | Owners cut history into sorted runs and a catalog seals them, so a replica's disk is a bounded cache. |
+| [Sharing history](sharing-history.md) | Owners cut history into sorted runs and a catalog seals them, so a replica's disk is a bounded cache. Its choice of owners in a large fleet is **replaced** by [cells](churn.md). |
 | [Faults at the seam](seam-faults.md) | Pauses at any step found two ways to lose sight of history. A backup of a live archive holds off collection. |
 | [Shared history on small machines](shared-history-on-small-machines.md) | The first version collapsed at its first eviction, for reasons that never showed on loopback. Three changes mended it. |
-| [Many replicas leaving and coming](churn.md) | Ownerless shards had filled the archive, and replicas that returned fetched blocks twice. Cells, stand-ins and paced repair ended the collapse at 40. |
-| [When history outgrows the disks](outgrown-disks.md) | Answers stayed right, but searches filled the archive and starved sealing. They now give way to it. |
+| [Many replicas leaving and coming](churn.md) | Ownerless shards had filled the archive, and replicas that returned fetched blocks twice. Cells, stand-ins and paced repair let 40 replicas lose 60% with no failed request, given seven copies. With two, some still fail. |
+| [When history outgrows the disks](outgrown-disks.md) | Answers stayed right, but searches filled the archive and starved sealing. They now give way to it, which has not been run on real machines. |
 | [The second block file](block-file-2.md) | A full block went from 24.54 to 19.65 MB and gained transfers, at about the same cost. |
 | [The first block file](block-file-and-store.md) | The feed indexes a block once, and every read checks its bytes. Its layout is **replaced** by [the second](block-file-2.md), and its base by [runs](sharing-history.md). |
 | [The settled log](settled-log.md) | The coordinator numbers final blocks, and replicas keep the list. Rebuilding by replay is **replaced** by [starting from the archive](sharing-history.md). |
@@ -67,20 +68,19 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [A request on one core](a-request-on-one-core.md) | Prefetching a batch's look-ups took a quarter off them. The kernel is half of a direct request, and huge answers still delay small ones. |
 | [Sharing one core](sharing-one-core.md) | Imports run at a low priority, which shortens waits under load and costs some tip lag. |
 | [Where waits come from](where-waits-come-from.md) | A block that arrives too fast stops every small replica at once, which no hedge hides. A slower push halved the p99. |
-| [Starting on one core](starting-on-one-core.md) | A replica warms up on a built-in ledger while it catches up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
+| [Starting on one core](starting-on-one-core.md) | A replica warmed up on a built-in ledger while it caught up, and an ahead-of-time cache shortens its start. The warm-up is **replaced** by [a slow start](starting-without-a-rehearsal.md). |
 | [Starting without a rehearsal](starting-without-a-rehearsal.md) | Beside the gateway's slow start the warm-up gained nothing on small machines, and was deleted. |
 | [Overload](overload.md) | Under a lasting crowd a replica serves 64 connections at a time, and keeps most of its rate. |
-| [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. [Probation is now rare](benching-less.md). |
+| [Recovering from overload](recovering-from-overload.md) | The benchmark's one-core replica failed requests long after an overload because it was benched and on probation. That probation is **replaced** by [a rare and short one](benching-less.md). |
 | [Costly calls](costly-calls.md) | A call starts where it is cheapest to run, and starts again elsewhere when it turns out to be costly. |
 | [Prompt refusals](prompt-refusals.md) | Deadlines count from a request's arrival, and another loop stands in for one that a hung disk has stopped. |
 | [Hedging](hedging.md) | A gateway of our own hides a stalled machine by asking another. Its socket for each request is **replaced** by [links](links.md). |
-| [Thirty minutes at 400](proof-at-400.md) | Disks stay level and no answer was wrong, but waits are six times a bare server's, and losing 60% overloads the fleet. |
 | [Gateway shares](gateway-shares.md) | A gateway host that talks to 400 replicas stalls, so the coordinator deals each gateway a part, in proportion to its rate. |
-| [Links](links.md) | One framed connection carries all of a gateway's calls to a replica, and a poll beside each proves its tip. |
+| [Links](links.md) | One framed connection carries all of a gateway's calls to a replica, and a poll beside each proved its tip. That poll is mostly **replaced** by [tip leases](leases.md). |
 | [Gateway cores](gateway-cores.md) | Half of what a request costs a gateway is the kernel, and each further thread makes it dearer, so the default is two to four. |
 | [Gateway overload](gateway-overload.md) | A gateway measures how far each replica is behind, and sends extra attempts only to those that keep up. |
 | [JSON-RPC](json-rpc.md) | Limits are counts and not times, so each reply is a function of the request and the tip. Its searches are **replaced** by [log searches](log-searches.md). |
-| [Log searches](log-searches.md) | A filter that the feed computes took a sparse search from 24 to 4.8 ms, and a wrong bloom hides nothing. |
+| [Log searches](log-searches.md) | A filter that the feed computes took a sparse search from 24 to 4.8 ms, and a wrong bloom hides nothing. Bundles made a search of 2,000 evicted blocks take 0.4 s, where it took over 5. |
 | [Streams and subscriptions](following-the-chain.md) | They are series of stateless turns, so any replica can take the next, and a slow client holds no snapshot. |
 
 ## Ethereum
@@ -99,13 +99,13 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | --- | --- |
 | [Node plumbing](node-plumbing.md) | Messages are CBOR records, a node has three ports, and a folder's label is a file's name. Its rebuild by replay is **replaced** by [starting from the archive](sharing-history.md). |
 | [Roles and rotation](roles-and-rotation.md) | The role lives in the certificate, everything rotates in three steps, and all APIs run on Netty. |
-| [An operator's trial](operator-trial.md) | Under real systemd, the manual's procedures failed no request, but a slow backup could not be restored. |
+| [An operator's trial](operator-trial.md) | Under real systemd, the manual's procedures failed no request, but a slow backup could not be restored. [That is mended](seam-faults.md). |
 
 ## Checking and measuring
 
 | Entry | Outcome |
 | --- | --- |
-| [The simulation](simulation.md) | Bugs are planted by editing the real source in memory, and the checkers must catch each. Its checks of read leases went with [them](polls.md). |
+| [The simulation](simulation.md) | Bugs are planted by editing the real source in memory, and the checkers must catch each. Its checks of 0.4.0's read leases went with [them](polls.md). |
 | [Checking every answer](checking-every-answer.md) | Each load client regenerates the ledger, and keeps only numbers. |
 | [A model for hours](model-for-hours.md) | Those numbers moved to a mapped file, so the client's heap stays level. |
 | [Checking the promises](checking-the-promises.md) | The order in which blocks were published stands in for a linearizability search, and each host reduces its own record. |
@@ -114,6 +114,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [The baseline](baseline.md) | Against the first commit that ran, the work up to 0.4.0 cut the worst wait to a fifth, for 40 ms more tip lag. |
 | [Real machines](real-machines.md) | What broke at each size from 12 machines to 926, up to 0.4.0. |
 | [The figures of 0.4.0](figures-of-0.4.0.md) | Its fleets of up to 926 replicas, its one core beside nginx and PostgreSQL, its gateway and its coordinator. |
+| [Thirty minutes at 400](proof-at-400.md) | Disks stayed level and no answer was wrong, but waits were six times a bare server's, and losing 60% overloaded the fleet. That led to [tip leases](leases.md), [shares](gateway-shares.md) and [cells](churn.md). |
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
 | [The check of 0.5.0](check-of-0.5.0.md) | A separate model found no wrong answer in 3.3 million. Refusals came late after a power loss of every node on an overloaded machine, which is still open. |

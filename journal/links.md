@@ -90,6 +90,21 @@ sends a key seen in the last second to any replica, to spare the owner of a hot 
 **Which calls share a packet.** A tick for each link gains little in a large fleet, since a link that carries 25 calls a second never has two in a millisecond.
 So calls that any replica can answer join the packet that was begun last. That makes one packet a tick at any fleet size.
 
+## Beside HAProxy and nginx
+
+This is as of `70f016d`, when every read waited for a poll.
+
+`bench/balancers DIR 22-27 28 29-31` puts each balancer on one core in front of five replicas, on a 32-core AMD EPYC virtual machine that
+other work shared. Waits are for 5,000 checked requests/s of the standard mix, with 1 MB blocks. For stalls, each replica is stopped for
+30 ms about twice a second, as a busy hypervisor does. Each cell is one run, and no request failed. The machine's load fell from about 55 to
+10 during the runs, and the gateway ran first.
+
+| | Gateway | HAProxy 2.6 | nginx 1.22 |
+| --- | --- | --- | --- |
+| Stalling replicas: p99; p99.9, ms | **7.5; 12** | 30; 35 | 30; 34 |
+| No stalls: p99; p99.9, ms | 6.2; 8.9 | 3.7; 17 | **2.6; 7.2** |
+| Highest rate with uniform keys over 512 connections, thousands a second | **41** | 14 | 24 |
+
 ## Wrong guesses
 
 **That a tick is free.** Every answer waits for a poll, and polls are a tick apart, so we first held every call for the next tick. On 40 real machines the p50 was 3.3 ms and

@@ -88,6 +88,8 @@ that made no measurable difference to the leader: 0.227 and 0.225 of a core.
 
 ## Leases on two clocks were not built
 
+[They were later](leases.md), in another form.
+
 They would take the poll off most reads. By the figures above, that is worth at most 1.2 ms at the median and 2.3 ms at p99 with a few gateways, and about half the spacing more with many: 18 gateways
 on small nodes are spaced by about 2.5 ms. On nodes whose hosts stall, as in that run, it is worth over 10 ms at p99, which makes them the first thing to try next. Against that, each tip would wait for a revocation to reach every replica and come back, a dead replica would hold the tip for a lease, two wrong clocks would again
 give old answers, and all of the polls' code would stay. They have not been model-checked together with the recovery rule. Fewer and larger gateways, or faster coordinator nodes, remove the part that grows with the fleet.
