@@ -78,6 +78,9 @@ pushing a block while it is still being posted had just made room for this.
 | A lease in place of polls, at two gateways of four | p99 11.1 and 12.5 ms, against 10.0 and 11.6. A cached answer's median stayed at a round trip | for other reasons |
 | 1, 2, 3 and 6 gateway threads at 9,000 requests/s, sharing their links | p99 32, 13 to 16, 9 to 13 and 25 ms, in different minutes | 2 to 4 |
 
+The standing still was first limited to 1.2 s after each 2 ms slice. Reading the code showed what that gives under a download that never ends, or blocks with no gap
+between them: 0.2% of a core, by calculation, where the job should have a quarter or an eighth. The limit is now 6 s until a gap is seen, which covers a fork of seven blocks.
+
 ## Wrong guesses
 
 **That the page cache was the trouble.** Sealed blocks took 2.7 GB of it, and over half of the balances had been pushed out. So we dropped each block when it was

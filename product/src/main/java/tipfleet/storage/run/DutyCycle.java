@@ -17,8 +17,8 @@ public final class DutyCycle {
     private static final long SLICE_NANOS = 2_000_000;
     private static final long LOOK_NANOS = 20_000_000;
 
-    /** Longer than a full-size block takes, and short enough that a stuck download does not stop the job. */
-    private static final long LONGEST_YIELD_NANOS = 1_200_000_000;
+    /** Longer than a fork's blocks take. If blocks are still arriving then, as with a stuck download, the job goes on. */
+    private static final long LONGEST_YIELD_NANOS = 6_000_000_000L;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -26,6 +26,9 @@ public final class DutyCycle {
     private double share = 1;
     private long sliceStartNanos = System.nanoTime();
     private long sliceStartCpuNanos = -1;
+
+    /** Since it last found no block arriving. */
+    private long yieldedNanos;
 
     public DutyCycle(BooleanSupplier blockArriving) {
         this.blockArriving = blockArriving;
@@ -55,8 +58,13 @@ public final class DutyCycle {
     }
 
     private void yieldToBlock() {
-        for (long waited = 0; waited < LONGEST_YIELD_NANOS && blockArriving.getAsBoolean(); waited += LOOK_NANOS) {
+        while (blockArriving.getAsBoolean()) {
+            if (yieldedNanos >= LONGEST_YIELD_NANOS) {
+                return;
+            }
             LockSupport.parkNanos(LOOK_NANOS);
+            yieldedNanos += LOOK_NANOS;
         }
+        yieldedNanos = 0;
     }
 }

@@ -17,9 +17,13 @@ class DutyCycleTest {
 
     @Test
     void aBlockThatNeverArrivesDoesNotStopTheJob() throws Exception {
-        workTwoSlices(new DutyCycle(() -> looks.incrementAndGet() > 0), 0.25);
+        DutyCycle pace = new DutyCycle(() -> looks.incrementAndGet() > 0);
+        workTwoSlices(pace, 0.25);
+        assertThat(looks.getAndSet(0)).isGreaterThan(4);
 
-        assertThat(looks).hasValueGreaterThan(4);
+        workTwoSlices(pace, 0.25);
+
+        assertThat(looks).as("one look for each later slice, and no wait").hasValue(2);
     }
 
     @Test
