@@ -92,7 +92,7 @@ final class CoordinatorHost implements Replication.Listener {
 
     void start() {
         member().start();
-        thread.execute(this::lookAtAudience);
+        thread.execute(this::countReachableReplicas);
         thread.execute(this::pacePolls);
     }
 
@@ -242,10 +242,10 @@ final class CoordinatorHost implements Replication.Listener {
         thread.schedule(this::pacePolls, PollPacing.WINDOW);
     }
 
-    private void lookAtAudience() {
+    private void countReachableReplicas() {
         leaderKnownAt = member().leader().isPresent() ? thread.nanos() : leaderKnownAt;
         reachable.look(leadingTerm != null, thread.nanos());
-        thread.schedule(this::lookAtAudience, ReachableReplicas.LOOK_INTERVAL);
+        thread.schedule(this::countReachableReplicas, ReachableReplicas.LOOK_INTERVAL);
     }
 
     private final class LogEffects implements Effects {

@@ -19,7 +19,6 @@ import tipfleet.runtime.net.LinkHandler;
  * Answers the fronts' polls, on the loop that carries each link. It asks nothing of the coordinator or of the log's thread.
  */
 final class PollResponder implements LinkHandler<Poll, ForPoller> {
-
     private final String self;
     private final GrantedLeases leases;
     private final BooleanSupplier leading;

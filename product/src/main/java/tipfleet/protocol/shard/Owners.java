@@ -123,7 +123,7 @@ public final class Owners {
         chosen.stream()
                 .min(Comparator.comparingInt(place -> Math.max(cap, firsts[place] + 1)))
                 .ifPresent(first -> {
-                    chosen.remove(/* element */ first);
+                    chosen.removeIf(first::equals);
                     chosen.addFirst(first);
                     firsts[first]++;
                 });

@@ -49,8 +49,8 @@ public final class TipPolls implements Witnesses, AutoCloseable {
     private static final long REDIAL_AFTER = 3 * Timing.SECOND;
 
     /**
-     * Each node spaces the polls of one service by the number of fronts that use it, so a
-     * monitor that asks every replica directly does not slow the gateways down.
+     * Each node spaces the polls of one service by the number of fronts that use it, so a monitor that asks every replica
+     * directly does not slow the gateways down.
      */
     public static final Service<Poll, ForPoller> REPLICA_SERVICE = service("replica-poll/2");
 

@@ -17,7 +17,6 @@ import tipfleet.runtime.os.Lifecycle;
 
 /** A link after its handshake: frames of a 4-byte length and CBOR. An empty frame says only "still here". */
 final class FramedLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> implements Link<O> {
-
     // TCP backs off for minutes during a partition. Dialling afresh makes the link work as soon as it heals.
     private static final double SILENT_PINGS = 3.5;
 

@@ -35,7 +35,7 @@ public record BlockLocator(List<BlockName> newestFirst) {
      */
     public record Fork(List<BlockName> abandoned, @Nullable BlockName ancestor) {}
 
-    /** The trail of a client that has been told of that block of the tip's chain. */
+    /** The locator of a client that has been told of that block of the tip's chain. */
     public static BlockLocator at(BlockName last, Admitted at) {
         List<BlockName> names = new ArrayList<>(List.of(last));
         long lowest = Math.max(Math.max(0, at.tip().finalHeight()), last.height() - MOST_ANCESTORS);

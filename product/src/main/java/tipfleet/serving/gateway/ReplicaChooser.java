@@ -113,7 +113,7 @@ final class ReplicaChooser {
         return null;
     }
 
-    /** One attempt's search, from the best kind of replica to the worst. Each test includes the one after it. */
+    /** One attempt's search, from the best kind of replica to the worst. A warm replica keeps up, and one that keeps up is open. */
     private final class Choice {
         private final FleetShare share;
         private final long nowNanos;

@@ -32,7 +32,7 @@ final class ClientConnection {
 
     private enum State {
         OPEN,
-        /** It waits in a {@link Crowd}. */
+        /** It waits in {@link tipfleet.serving.admission.ConnectionParking}. */
         PARKED,
         /** The last answer has gone; input is discarded until the client closes, as a reset could destroy it. */
         ENDED

@@ -82,7 +82,6 @@ final class LinkFrames {
 
     /** One end of a link. A failure closes the link, and is logged unless it is the network's. */
     abstract static class Reader extends ByteToMessageDecoder {
-
         /** The fields are valid only during the call. */
         abstract void received(byte type, ByteBuf fields);
 

@@ -20,7 +20,6 @@ import tipfleet.storage.run.Search;
  * and waits for nobody, so it is answered on the event loop, even while this replica refuses queries.
  */
 public final class SearchUpgrade implements Upgrade {
-
     private final Network network;
     private final Function<Search, Findings> history;
 

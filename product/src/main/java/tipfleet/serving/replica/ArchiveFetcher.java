@@ -59,8 +59,7 @@ final class ArchiveFetcher implements AutoCloseable {
                         .anyMatch(block -> block.height() < wanted.getFirst().height() + NEAR_HEIGHTS)) {
             suppliedNanos = now;
         }
-        // While peers supply its neighbours, a block is merely queued, and a second download would slow this replica
-        // more.
+        // While peers supply its neighbours, a block is merely queued, and a second download would only add load.
         boolean peersAreSilent = now - suppliedNanos >= PATIENCE.toNanos();
         // Peers are asked from the other end. Racing them for the same blocks would keep them looking silent.
         for (BlockInfo block : wanted.reversed()) {

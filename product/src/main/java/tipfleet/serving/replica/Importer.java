@@ -281,7 +281,7 @@ final class Importer implements AutoCloseable {
         return entries;
     }
 
-    /** A damaged file is in no stock. If it would not be kept once mended, nobody may ever supply it. */
+    /** A damaged file is not among the store's contents. If it would not be kept once mended, nobody may ever supply it. */
     private List<BlockInfo> unwanted(ImportPlan plan, Chain planned, Inventory inventory) {
         if (inventory.damagedUnsettled().isEmpty()) {
             return plan.discard();

@@ -52,12 +52,12 @@ public final class JsonRpc implements RpcHandler {
                 .filter(entry -> !entry.isNotification())
                 .toList();
         Methods methods = new Methods(chain, replies.results, scan, entries.size() == 1);
-        SpeculativeStep.each(entries, chain, replies.results, JsonRpc::draft, (entry, draft) -> {
+        SpeculativeStep.each(entries, chain, replies.results, JsonRpc::speculate, (entry, speculation) -> {
             switch (entry) {
                 case Malformed malformed -> replies.error(malformed.id(), malformed.error());
                 case Call call ->
                     replies.result(call, () -> {
-                        if (draft == null || !draft.tryAddTo(chain, replies.results, false)) {
+                        if (speculation == null || !speculation.tryAddTo(chain, replies.results, false)) {
                             methods.call(call.method(), call.params());
                         }
                     });
@@ -68,10 +68,10 @@ public final class JsonRpc implements RpcHandler {
         return new Reply(bytes.length == 0 ? 204 : 200, namesBlock, bytes);
     }
 
-    private static void draft(Entry entry, SpeculativeStep draft) {
+    private static void speculate(Entry entry, SpeculativeStep speculation) {
         if (entry instanceof Call call) {
-            BlockScan scan = new BlockScan(draft.chain, draft.results, false, null);
-            new Methods(draft.chain, draft.results, scan, false).call(call.method(), call.params());
+            BlockScan scan = new BlockScan(speculation.chain, speculation.results, false, null);
+            new Methods(speculation.chain, speculation.results, scan, false).call(call.method(), call.params());
         }
     }
 

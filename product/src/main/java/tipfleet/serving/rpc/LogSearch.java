@@ -74,10 +74,10 @@ final class LogSearch {
                 LongStream.rangeClosed(from, to).boxed().toList(),
                 chain,
                 results,
-                (height, draft) ->
-                        new LogSearch(filter, draft.chain, draft.results, scan).search(chain.blockAt(height), false),
-                (height, draft) -> {
-                    if (draft == null || !draft.tryAddTo(chain, results, true)) {
+                (height, speculation) -> new LogSearch(filter, speculation.chain, speculation.results, scan)
+                        .search(chain.blockAt(height), false),
+                (height, speculation) -> {
+                    if (speculation == null || !speculation.tryAddTo(chain, results, true)) {
                         search(chain.blockAt(height), only);
                     }
                 });

@@ -132,21 +132,21 @@ final class Methods {
                 block -> all(block, chain.member(block), objects::receipt));
     }
 
-    private void one(@Nullable StoredTransaction found, BiConsumer<StoredTransaction, TransactionMember> shape) {
+    private void one(@Nullable StoredTransaction found, BiConsumer<StoredTransaction, TransactionMember> writer) {
         if (alone) {
             results.allowOneLargeTransaction();
         }
         orNull(
                 found,
-                stored -> shape.accept(
+                stored -> writer.accept(
                         stored,
                         stored.transaction().ethereum().isEmpty()
                                 ? TransactionMember.NONE
                                 : member(stored, chain.member(stored.block()))));
     }
 
-    private void all(BlockHeader block, BlockMember member, BiConsumer<StoredTransaction, TransactionMember> shape) {
-        list(block, RpcObjects.LEAST_BYTES, stored -> shape.accept(stored, member(stored, member)));
+    private void all(BlockHeader block, BlockMember member, BiConsumer<StoredTransaction, TransactionMember> writer) {
+        list(block, RpcObjects.LEAST_BYTES, stored -> writer.accept(stored, member(stored, member)));
     }
 
     private void list(BlockHeader block, int leastBytes, Consumer<StoredTransaction> item) {

@@ -7,7 +7,7 @@ import tipfleet.storage.history.OverlappedReads;
 
 /**
  * One step of a request, such as a call of a batch or a block of a search, done ahead of its turn and with budgets of its
- * own. That lets the steps wait for old history side by side. A draft is used only if the step would surely have passed in
+ * own. That lets the steps wait for old history side by side. Its result is used only if the step would surely have passed in
  * its turn, and otherwise the step is done again there. So the reply does not depend on what a replica has at hand (P1).
  */
 final class SpeculativeStep {
@@ -23,7 +23,7 @@ final class SpeculativeStep {
         results.json.raw("[");
     }
 
-    /** Gives each step, in order, to {@code use}, with its draft if that was small and did not fail. */
+    /** Gives each step, in order, to {@code use}, with its speculation if that was small and did not fail. */
     static <T> void each(
             List<T> steps,
             ChainView chain,
@@ -36,24 +36,24 @@ final class SpeculativeStep {
                 next.forEach(step -> use.accept(step, null));
                 continue;
             }
-            List<@Nullable SpeculativeStep> drafts = OverlappedReads.each(next, MOST_BYTES, step -> {
-                SpeculativeStep draft = new SpeculativeStep(chain);
+            List<@Nullable SpeculativeStep> speculations = OverlappedReads.each(next, MOST_BYTES, step -> {
+                SpeculativeStep speculation = new SpeculativeStep(chain);
                 try {
-                    write.accept(step, draft);
-                    return draft;
+                    write.accept(step, speculation);
+                    return speculation;
                 } catch (RpcException _) {
                     return null;
                 }
             });
             for (int i = 0; i < next.size(); i++) {
-                use.accept(next.get(i), drafts.get(i));
+                use.accept(next.get(i), speculations.get(i));
             }
         }
     }
 
     /** Adds what it wrote and read to the request's, if that fits. A list's items may need a comma before them. */
     boolean tryAddTo(ChainView request, ResultBuffer to, boolean listItems) {
-        // A shape asks for room before it writes, and for at most twice what it has read.
+        // {@link RpcObjects} asks for room before it writes, and for at most twice what it has read.
         if (!request.hasRoomFor(chain) || !to.hasRoom(results.json.length() + 2L * MOST_BYTES)) {
             return false;
         }

@@ -92,10 +92,10 @@ final class ArchiveScrubber {
             nextNanos = now + tools.timing().patience().toNanos();
             return TaskStep.IDLE;
         }
-        Checked outcome = pass.next().run();
-        report(outcome);
+        Checked checked = pass.next().run();
+        report(checked);
         nextNanos = Math.max(nextNanos, now - LONGEST_CREDIT_NANOS)
-                + restNanos(outcome.bytes(), catalog.get(), duties.get().fleetSize());
+                + restNanos(checked.bytes(), catalog.get(), duties.get().fleetSize());
         return now - nextNanos < 0 ? TaskStep.IDLE : TaskStep.WORKED;
     }
 
@@ -129,12 +129,12 @@ final class ArchiveScrubber {
         return null;
     }
 
-    private void report(Checked outcome) {
-        if (outcome.health() == CopyHealth.MENDED) {
-            LOG.warn("the archive's copy of {} was damaged or missing, and has been replaced", outcome.object());
+    private void report(Checked checked) {
+        if (checked.health() == CopyHealth.MENDED) {
+            LOG.warn("the archive's copy of {} was damaged or missing, and has been replaced", checked.object());
             counters.archiveMended.increment();
-        } else if (outcome.health() == CopyHealth.LOST) {
-            LOG.error("the archive's copy of {} is damaged or missing, and this replica has none", outcome.object());
+        } else if (checked.health() == CopyHealth.LOST) {
+            LOG.error("the archive's copy of {} is damaged or missing, and this replica has none", checked.object());
             counters.archiveLost.increment();
         }
     }

@@ -51,7 +51,6 @@ public final class DiskBudget {
 
         /** Throws {@link DiskFullException} if there is no room for a file of that size. */
         public void growTo(long fileBytes) throws DiskFullException {
-
             long more = onDisk(fileBytes) - bytes;
             if (more > 0) {
                 take(more, isBlock);

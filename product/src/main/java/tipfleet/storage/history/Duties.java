@@ -133,8 +133,7 @@ public final class Duties {
         if (kind == RunKind.STATES) {
             return List.of();
         }
-        // Everyone keeps the kinds that are not sharded. Asking the same few for them saves a link to each of the
-        // others.
+        // Everyone keeps the kinds that are not sharded. Always asking the same few for them saves links.
         int shard = kind.shard(Shards.slot(kind.isSharded() ? point : Shards.seed(self)));
         List<String> holders = new ArrayList<>();
         int firstActive = 0;

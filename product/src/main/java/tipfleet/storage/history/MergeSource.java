@@ -26,7 +26,7 @@ final class MergeSource implements PartSource {
     private final ArchivedRuns archived;
     private final PartFiles files;
     private final Supplier<Catalog> catalog;
-    private final CompactionFilter reduction;
+    private final CompactionFilter compaction;
     private final DutyCycle pace;
 
     MergeSource(
@@ -40,7 +40,7 @@ final class MergeSource implements PartSource {
         this.archived = archived;
         this.files = files;
         this.catalog = catalog;
-        this.reduction = new CompactionFilter(policy, null);
+        this.compaction = new CompactionFilter(policy, null);
         this.pace = pace;
     }
 
@@ -109,7 +109,7 @@ final class MergeSource implements PartSource {
                     part,
                     shards,
                     pace,
-                    writer -> reduction.write(part.run().kind(), new MergedCursor(cursors), writer))) {
+                    writer -> compaction.write(part.run().kind(), new MergedCursor(cursors), writer))) {
                 receiver.accept(draft);
             }
         } catch (DamagedFileException e) {

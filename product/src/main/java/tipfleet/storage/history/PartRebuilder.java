@@ -83,12 +83,12 @@ final class PartRebuilder {
         SortedRun piece =
                 new SortedRun(run.kind(), first, run.last(), run.mark(), Math.min(run.partBits(), Shards.SLOT_BITS));
         SegmentCutter cutter = new SegmentCutter(new Segment(entries), shards, whole, blocks, pace);
-        CompactionFilter reduction = new CompactionFilter(policy, whole ? cutter::body : null);
+        CompactionFilter compaction = new CompactionFilter(policy, whole ? cutter::body : null);
         List<PartFiles.Draft> cut = new ArrayList<>();
         cutter.cut(
                 piece.partsOverlapping(part),
                 (each, sorted) -> cut.add(
-                        files.write(each, shards, pace, writer -> reduction.write(run.kind(), sorted, writer))));
+                        files.write(each, shards, pace, writer -> compaction.write(run.kind(), sorted, writer))));
         return cut.getFirst();
     }
 
@@ -99,9 +99,12 @@ final class PartRebuilder {
             for (PartFiles.Draft input : older == null ? List.of(newer) : List.of(newer, older)) {
                 inputs.add(input.reader(shards, open).scan(part));
             }
-            CompactionFilter reduction = new CompactionFilter(policy, null);
+            CompactionFilter compaction = new CompactionFilter(policy, null);
             return files.write(
-                    part, shards, pace, writer -> reduction.write(part.run().kind(), new MergedCursor(inputs), writer));
+                    part,
+                    shards,
+                    pace,
+                    writer -> compaction.write(part.run().kind(), new MergedCursor(inputs), writer));
         }
     }
 }

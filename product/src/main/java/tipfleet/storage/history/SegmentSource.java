@@ -22,7 +22,7 @@ final class SegmentSource implements PartSource {
     private final PartFiles files;
     private final DutyCycle pace;
     private final SegmentCutter cutter;
-    private final CompactionFilter reduction;
+    private final CompactionFilter compaction;
     private final Set<BlockInfo> unconfirmed = ConcurrentHashMap.newKeySet();
     private final List<BlockInfo> finalBlocks;
     private boolean membersArchived;
@@ -41,7 +41,7 @@ final class SegmentSource implements PartSource {
         this.files = files;
         this.pace = pace;
         cutter = new SegmentCutter(segment, shards, whole, blocks, pace);
-        reduction = new CompactionFilter(policy, whole ? cutter::body : null);
+        compaction = new CompactionFilter(policy, whole ? cutter::body : null);
         finalBlocks = segment.finalBlocks();
         unconfirmed.addAll(finalBlocks);
     }
@@ -60,7 +60,7 @@ final class SegmentSource implements PartSource {
     public void build(List<Part> parts, Receiver receiver) throws IOException {
         cutter.cut(parts, (part, entries) -> {
             try (PartFiles.Draft draft = files.write(
-                    part, shards, pace, writer -> reduction.write(part.run().kind(), entries, writer))) {
+                    part, shards, pace, writer -> compaction.write(part.run().kind(), entries, writer))) {
                 receiver.accept(draft);
             }
         });

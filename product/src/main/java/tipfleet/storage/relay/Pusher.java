@@ -17,7 +17,10 @@ import tipfleet.protocol.ledger.Hash;
  * that. So a fleet that reports such stalls is paced, and any other is not.
  */
 final class Pusher {
-    /** A block costs a one-core machine about 300 ms, and this spreads that over 900. At 28 MB/s their quota still stopped them. */
+    /**
+     * A block costs a one-core machine about 300 ms, and this spreads that over 900.
+     * journal/where-waits-come-from.md compares the rates.
+     */
     static final long PACED_BYTES_PER_SECOND = 22_000_000;
 
     private static final long FULL_BYTES_PER_SECOND = 2_000_000_000;

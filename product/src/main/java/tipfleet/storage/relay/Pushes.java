@@ -63,7 +63,7 @@ final class Pushes {
         this.children = children;
     }
 
-    /** Each parent announces a block. This passes on the first announcement, and so does too. */
+    /** Each parent announces a block. Only the first announcement of a file goes on to the children. */
     void announced(Message.Announce announcement) {
         Incoming block = begin(announcement.block());
         ChunkDigests manifest = announcement.chunks();

@@ -146,7 +146,6 @@ final class BlockCache implements SealedBlocks {
             try {
                 return reading.from(files.reader(block));
             } catch (IOException e) {
-
                 throw new UncheckedIOException(e);
             }
         });

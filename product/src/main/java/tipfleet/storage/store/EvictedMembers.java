@@ -55,7 +55,7 @@ final class EvictedMembers {
     private final LongAdder reads;
     private final Semaphore turns = new Semaphore(READS_AT_ONCE, true);
 
-    /** By the group's last sealed height.  */
+    /** By the group's last sealed height. */
     private final AsyncCache<Long, Map<Hash, Bytes>> groups = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CACHE_BYTES)
