@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -55,6 +54,7 @@ final class ArchivedRuns {
 
     private final ObjectStore archive;
     private final LongAdder reads;
+    private final ArchiveTurns readTurns;
     private final Cache<Chunk, byte[]> chunks = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CHUNK_CACHE_BYTES)
@@ -64,8 +64,9 @@ final class ArchivedRuns {
     /** Parts that a read has found damaged or missing, until {@link #takeSuspects}. */
     private final Set<Part> suspects = ConcurrentHashMap.newKeySet();
 
-    /** Each ranged read is added to {@code reads}. */
-    ArchivedRuns(ObjectStore archive, LongAdder reads) {
+    /** Each ranged read is added to {@code reads}, and those of searches wait for {@code readTurns}. */
+    ArchivedRuns(ObjectStore archive, LongAdder reads, ArchiveTurns readTurns) {
+        this.readTurns = readTurns;
         this.archive = archive;
         this.reads = reads;
     }
@@ -122,8 +123,7 @@ final class ArchivedRuns {
 
     /** Searches a part in place. The chunks of its index that it reads are cached. */
     List<RunEntry> find(Part part, Shards shards, Search search, long deadlineNanos) throws IOException {
-        ChunkedBytes.Ranges ranges =
-                ranges(part, () -> Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime())));
+        ChunkedBytes.Ranges ranges = (position, length) -> readTurns.read(deadlineNanos, timeout -> read(part, position, length, timeout));
         List<RunEntry> found = new ArrayList<>();
         try {
             new PartReader(part, shards, new ChunkedBytes(cached(part, ranges), ranges)).find(search, found);
@@ -139,7 +139,7 @@ final class ArchivedRuns {
 
     /** A reader for a merge or a scrub, which leaves the cache alone. */
     PartReader reader(Part part, Shards shards) throws IOException {
-        return new PartReader(part, shards, new ChunkedBytes(ranges(part, () -> TIMEOUT)));
+        return new PartReader(part, shards, new ChunkedBytes((position, length) -> read(part, position, length, TIMEOUT)));
     }
 
     private static String key(Part part) {
@@ -151,11 +151,9 @@ final class ArchivedRuns {
         return new MissingPartException(part);
     }
 
-    private ChunkedBytes.Ranges ranges(Part part, Supplier<Duration> timeout) {
-        return (position, length) -> {
-            reads.increment();
-            return archive.get(key(part), position, length, timeout.get()).orElseThrow(() -> lacks(part));
-        };
+    private byte[] read(Part part, long position, int length, Duration timeout) throws IOException {
+        reads.increment();
+        return archive.get(key(part), position, length, timeout).orElseThrow(() -> lacks(part));
     }
 
     private ChunkedBytes.Ranges cached(Part part, ChunkedBytes.Ranges ranges) {

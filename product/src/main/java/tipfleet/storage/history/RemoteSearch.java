@@ -1,11 +1,9 @@
 package tipfleet.storage.history;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -25,15 +23,6 @@ import tipfleet.storage.run.SortedRun;
 final class RemoteSearch {
     /** Filters spare most of them any further read. */
     private static final int RUNS_AT_ONCE = 16;
-
-    /** A read of the archive takes a millisecond of a small core, so searches beyond these wait a little, and are refused. */
-    private static final int ARCHIVE_SEARCHES_AT_ONCE = 32;
-
-    /**
-     * While the parts that they read are being downloaded, or sealing is overdue. If a whole fleet filled the archive's queues
-     * with searches, those transfers would wait there too. An unsealed window then evicts more, which makes more searches.
-     */
-    private static final int ARCHIVE_SEARCHES_BESIDE_REPAIR = 4;
 
     private static final long LONGEST_QUEUED_NANOS = 500_000_000;
 
@@ -56,9 +45,8 @@ final class RemoteSearch {
     private final ArchivedCatalogs catalogs;
     private final HistoryTiming timing;
     private final PeerSearch peers;
-    private final BooleanSupplier repairing;
     private final BooleanSupplier outgrown;
-    private final Semaphore archiveTurns = new Semaphore(ARCHIVE_SEARCHES_AT_ONCE, true);
+    private final ArchiveTurns searchTurns;
 
     /** Answers never change. This brings one to the query that is tried again, and spares a hot key's owner. */
     private final AtomicReferenceArray<@Nullable Result> recent = new AtomicReferenceArray<>(REMEMBERED);
@@ -78,7 +66,7 @@ final class RemoteSearch {
         this.catalogs = catalogs;
         this.timing = timing;
         this.outgrown = outgrown;
-        this.repairing = repairing;
+        searchTurns = new ArchiveTurns(repairing);
         this.local = local;
         this.archived = archived;
         this.peers = peers;
@@ -130,22 +118,10 @@ final class RemoteSearch {
     }
 
     private Findings askArchive(Search search) throws IOException {
-        int turns = repairing.getAsBoolean() ? ARCHIVE_SEARCHES_AT_ONCE / ARCHIVE_SEARCHES_BESIDE_REPAIR : 1;
         archiveReadNanos = System.nanoTime();
-        try {
-            if (!archiveTurns.tryAcquire(
-                    turns, Math.min(SlowReads.timeLeft().toNanos(), LONGEST_QUEUED_NANOS), TimeUnit.NANOSECONDS)) {
-                throw new IOException("too many searches are waiting for the archive");
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the replica is stopping");
-        }
-        try {
-            return searchNewestRuns(search, SlowReads.deadlineNanos());
-        } finally {
-            archiveTurns.release(turns);
-        }
+        return searchTurns.take(
+                Math.min(SlowReads.timeLeft().toNanos(), LONGEST_QUEUED_NANOS),
+                () -> searchNewestRuns(search, SlowReads.deadlineNanos()));
     }
 
     /** A replica that has been cut off or stuck may know only of runs that have been collected since. It then finds their successors. */

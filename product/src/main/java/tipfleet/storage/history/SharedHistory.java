@@ -30,6 +30,7 @@ public final class SharedHistory implements AutoCloseable {
      * What history needs of the rest of a store.
      *
      * @param catalog the catalog that the store has adopted
+     * @param readTurns for the reads that queries make in the archive, of runs and of block files alike
      */
     public record Host(
             Path runsFolder,
@@ -37,7 +38,8 @@ public final class SharedHistory implements AutoCloseable {
             DiskBudget budget,
             Supplier<Catalog> catalog,
             WindowBlocks window,
-            SealedBlocks sealed) {}
+            SealedBlocks sealed,
+            ArchiveTurns readTurns) {}
 
     private final Supplier<Catalog> catalog;
     private final HistoryTiming timing;
@@ -65,7 +67,7 @@ public final class SharedHistory implements AutoCloseable {
         this.catalog = host.catalog();
         this.timing = timing;
         local = new LocalRuns(host.runsFolder());
-        ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads);
+        ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads, host.readTurns());
         catalogs = new ArchivedCatalogs(archive);
         catalogs.learn(catalog.get());
         retention = new Retention(local, host.budget(), host.sealed(), catalog, this::duties, timing);
@@ -137,6 +139,11 @@ public final class SharedHistory implements AutoCloseable {
     /** Works on the first segment of the entries above that catalog. It is idle when this replica's share is done. */
     public TaskStep sealSegment(Catalog below, List<Settled> window) throws IOException {
         return sealer.step(below, window, duties);
+    }
+
+    /** Whether a second segment is complete before the first is sealed. */
+    public boolean isSealingOverdue() {
+        return sealer.isOverdue();
     }
 
     public TaskStep merge() throws IOException {

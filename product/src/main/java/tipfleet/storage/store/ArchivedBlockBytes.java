@@ -11,6 +11,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.storage.history.ArchiveTurns;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.Parallel;
 import tipfleet.storage.history.SlowReads;
@@ -38,6 +39,7 @@ final class ArchivedBlockBytes implements ByteSource {
 
         private final ArchivedBlocks archive;
         private final LongAdder count;
+        private final ArchiveTurns turns;
 
         /** Entries expire, since the archive may have given damaged bytes that a scrub then mends. */
         private final Cache<Range, byte[]> recent = Caffeine.newBuilder()
@@ -46,7 +48,8 @@ final class ArchivedBlockBytes implements ByteSource {
                 .expireAfterWrite(Duration.ofMinutes(1))
                 .build();
 
-        Reads(ArchivedBlocks archive, LongAdder count) {
+        Reads(ArchivedBlocks archive, LongAdder count, ArchiveTurns turns) {
+            this.turns = turns;
             this.archive = archive;
             this.count = count;
         }
@@ -61,15 +64,21 @@ final class ArchivedBlockBytes implements ByteSource {
             if (cached != null) {
                 return CompletableFuture.completedFuture(cached);
             }
-            ByteSource source = archive.source(block, SlowReads.timeLeft());
-            count.increment();
-            return Parallel.start(new byte[length], bytes -> {
-                source.read(position, bytes);
+            long deadlineNanos = System.nanoTime() + SlowReads.timeLeft().toNanos();
+            return Parallel.start(range, _ -> {
+                byte[] bytes = turns.read(deadlineNanos, timeout -> read(block, position, length, timeout));
                 if (length <= LEAST_READ_BYTES) {
                     recent.put(range, bytes);
                 }
                 return bytes;
             });
+        }
+
+        private byte[] read(BlockInfo block, long position, int length, Duration timeout) throws IOException {
+            count.increment();
+            byte[] bytes = new byte[length];
+            archive.source(block, timeout).read(position, bytes);
+            return bytes;
         }
     }
 

@@ -16,6 +16,7 @@ import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ArchivedMembers;
+import tipfleet.storage.history.ArchiveTurns;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.history.Duties;
@@ -66,11 +67,12 @@ public final class BlockStore implements AutoCloseable {
         ArchivedBlocks archived = new ArchivedBlocks(archive);
         budget = new DiskBudget(folder.root(), settings.budgetBytes(), settings.reserveBytes());
         sealedFile = new SealedFile(folder.sealed());
+        ArchiveTurns readTurns = new ArchiveTurns(this::isSealingOverdue);
         files = resources.add(new BlockFiles(
                 folder,
                 settings,
                 sealedFile,
-                new ArchivedBlockBytes.Reads(archived, counters.archiveReads)::of,
+                new ArchivedBlockBytes.Reads(archived, counters.archiveReads, readTurns)::of,
                 onDamage));
         staging = new Staging(folder, budget, archived, counters);
         retired = new RetiredBlocks(folder, archived);
@@ -81,7 +83,7 @@ public final class BlockStore implements AutoCloseable {
                 new BlockUploader(folder, files, archived, members, retired, settings.timing(), counters);
         BlockCache cache = new BlockCache(sealedFile, files, staging, uploader, this::sealedBlock);
         SharedHistory.Host host = new SharedHistory.Host(
-                folder.runs(), folder.staging(), budget, () -> sealedFile.get().catalog(), uploader, cache);
+                folder.runs(), folder.staging(), budget, () -> sealedFile.get().catalog(), uploader, cache, readTurns);
         history =
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
         sealed = new SealedHistory(
@@ -365,6 +367,10 @@ public final class BlockStore implements AutoCloseable {
 
     private BlockInfo sealedBlock(long height) {
         return sealed.block(height);
+    }
+
+    private boolean isSealingOverdue() {
+        return history.isSealingOverdue();
     }
 
     private long unsealedBytes() {

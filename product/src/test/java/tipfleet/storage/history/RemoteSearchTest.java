@@ -45,7 +45,7 @@ class RemoteSearchTest {
         LongAdder reads = new LongAdder();
         RemoteSearch remote = new RemoteSearch(
                 new LocalRuns(folder),
-                new ArchivedRuns(bucket, reads),
+                new ArchivedRuns(bucket, reads, new ArchiveTurns(() -> false)),
                 catalogs(),
                 HistoryTiming.DEFAULT,
                 PeerSearch.NONE,
@@ -68,7 +68,7 @@ class RemoteSearchTest {
         };
         RemoteSearch remote = new RemoteSearch(
                 new LocalRuns(folder),
-                new ArchivedRuns(new FakeObjectStore(), new LongAdder()),
+                new ArchivedRuns(new FakeObjectStore(), new LongAdder(), new ArchiveTurns(() -> false)),
                 catalogs(),
                 HistoryTiming.DEFAULT,
                 peers,

@@ -32,7 +32,7 @@ class SharedHistoryTest {
     private static final long TIGHT = 7_200_000;
 
     /** This leaves room for a short window, and none for a cache. */
-    private static final long BARE = 6_200_000;
+    static final long BARE = 6_200_000;
 
     @TempDir
     Path folder;
