@@ -123,7 +123,8 @@ final class ArchivedRuns {
 
     /** Searches a part in place. The chunks of its index that it reads are cached. */
     List<RunEntry> find(Part part, Shards shards, Search search, long deadlineNanos) throws IOException {
-        ChunkedBytes.Ranges ranges = (position, length) -> readTurns.read(deadlineNanos, timeout -> read(part, position, length, timeout));
+        ChunkedBytes.Ranges ranges =
+                (position, length) -> readTurns.read(deadlineNanos, timeout -> read(part, position, length, timeout));
         List<RunEntry> found = new ArrayList<>();
         try {
             new PartReader(part, shards, new ChunkedBytes(cached(part, ranges), ranges)).find(search, found);
@@ -139,7 +140,8 @@ final class ArchivedRuns {
 
     /** A reader for a merge or a scrub, which leaves the cache alone. */
     PartReader reader(Part part, Shards shards) throws IOException {
-        return new PartReader(part, shards, new ChunkedBytes((position, length) -> read(part, position, length, TIMEOUT)));
+        return new PartReader(
+                part, shards, new ChunkedBytes((position, length) -> read(part, position, length, TIMEOUT)));
     }
 
     private static String key(Part part) {
