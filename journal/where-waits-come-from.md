@@ -65,6 +65,21 @@ both owners of a key receive the same block. The bare servers had a little less 
 The first row's replicas had been restarted three minutes before, so some of its excess is the compiler's. The wait ranks before the lag, and
 pushing a block while it is still being posted had just made room for this.
 
+## The gateway's host
+
+In [the long run](../docs/performance.md), every host noted its stolen time every 10 s. This is the median p99 of those windows, over the first 55 minutes:
+
+| Stolen from the client's host | under 0.5% | 0.5 to 2% | 2 to 4% | over 4% |
+| --- | --- | --- | --- | --- |
+| Four clients with their gateways | 8.8 ms | 9.3 | 10.5 | 18 |
+| The bare client | 4.5 ms | 4.7 to 5.1 | 6.0 | 9.9 |
+
+So the wait is about twice the bare one on equal hosts, and the target of 1.3 times is missed. Our hosts were in the last column for 23% of the time, and the bare one for 7%.
+By calculation a hedged request takes 6.7 ms here: two medians of 2.1 ms, one more for the hedge, and the client's hop to its gateway. The bare client spins on its core, so its round trip is 1.4 ms, and it has no such hop.
+
+Folding the balances is the largest cause left in the replicas, since all of them do it in the same minutes. During the first fold even the best client had windows of 14 and 19 ms. Giving a key's
+owners different times would let a hedge hide it, and has not been built. Forks added 0.3 to 1.3 ms to the best client's median window.
+
 ## What else was tried
 
 | Change | Result | Kept |
