@@ -60,6 +60,28 @@ class ForksIT {
         }
     }
 
+    @Test
+    void aBusyReplicaThatOnlyPollsAnswersNothingThatArrivesAfterTheCut(@TempDir Path directory) throws Exception {
+        try (var running = new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none");
+                var reading = new Readers(directory.resolve("record"), running.replicas(), ledger)) {
+            fleet = running;
+            readers = reading;
+            for (String replica : fleet.ids("replica")) {
+                fleet.kill(replica);
+                fleet.restart(replica, "--polls-only");
+            }
+            Block first = ledger.first(100);
+            fleet.publish(first);
+            fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
+            readers.start();
+            serve(ledger.after(first), LOOKS_AT_EACH_TIP);
+
+            pauseTheFollowers();
+
+            assertAllRefuse();
+        }
+    }
+
     /** The new branch ends lower than the old, level with it, and higher. */
     private Block forkAtEveryDepth(Block from) {
         Block tip = from;
@@ -103,13 +125,7 @@ class ForksIT {
                     .as("a query after an event is no older")
                     .isEqualTo(sibling.hash());
 
-            String leader = fleet.leader();
-            List<String> followers = fleet.ids("coordinator").stream()
-                    .filter(id -> !id.equals(leader))
-                    .toList();
-            for (String follower : followers) {
-                fleet.pause(follower);
-            }
+            List<String> followers = pauseTheFollowers();
             // The stream keeps replica-0's tip lease renewed, and P3 lets it answer until that ends.
             Thread.sleep(TIP_LEASE);
 
@@ -121,6 +137,17 @@ class ForksIT {
             }
             assertThat(fleet.ids("replica")).allMatch(replica -> tipOn(replica).equals(sibling.hash()));
         }
+    }
+
+    private List<String> pauseTheFollowers() throws IOException, InterruptedException {
+        String leader = fleet.leader();
+        List<String> followers = fleet.ids("coordinator").stream()
+                .filter(id -> !id.equals(leader))
+                .toList();
+        for (String follower : followers) {
+            fleet.pause(follower);
+        }
+        return followers;
     }
 
     private static void skipTo(Iterator<String> lines, String text) {

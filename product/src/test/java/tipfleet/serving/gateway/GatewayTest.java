@@ -191,31 +191,23 @@ class GatewayTest {
         eventually().until(() -> !first.isKeepingACall());
     }
 
-    /** A replica that the machine stalls is rightly hedged sooner, so this waits for a trial in which it was not. */
     @Test
-    void queryThatItsReplicaHasPassedIsLeftToItForAWhile() {
-        AtomicInteger heights = new AtomicInteger();
-        eventually().until(() -> {
-            onlyFirst();
-            first.mood = Mood.WORKING;
-            String slow = "/v1/blocks/" + heights.incrementAndGet();
-            long sentNanos = System.nanoTime();
-            try (Wire client = new Wire(front.port()).send(get(slow))) {
-                eventually().until(first::isKeepingACall);
-                first.mood = Mood.ANSWERING;
-                int calls = first.calls.get();
-                client.send(get("/v1/blocks/" + heights.incrementAndGet()));
-                eventually().until(() -> first.calls.get() > calls);
-                front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
-                front.awaitReady(2);
-                boolean hadTimeToHedge = System.nanoTime() - sentNanos < HedgedCall.LONG_WORK_NANOS * 3 / 4;
+    void queryThatItsReplicaHasPassedIsLeftToItForAWhile() throws IOException {
+        onlyFirst();
+        // At the shortest delay, any hiccup of this machine would count as the replica's stall.
+        front.hedgeAfter(HedgedCall.LONG_WORK_NANOS / 2);
+        first.mood = Mood.WORKING;
+        long sentNanos = System.nanoTime();
+        try (Wire client = new Wire(front.port()).send(get("/v1/blocks/1"))) {
+            eventually().until(first::isKeepingACall);
+            first.mood = Mood.ANSWERING;
+            client.send(get("/v1/blocks/2"));
+            eventually().until(() -> first.calls.get() == 2);
+            front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
 
-                assertThat(client.read().body()).isEqualTo("second 1 " + slow);
-                boolean wasLeft = System.nanoTime() - sentNanos > HedgedCall.LONG_WORK_NANOS;
-                eventually().until(() -> !first.isKeepingACall());
-                return hadTimeToHedge && wasLeft;
-            }
-        });
+            assertThat(client.read().body()).isEqualTo("second 1 /v1/blocks/1");
+            assertThat(System.nanoTime() - sentNanos).isGreaterThan(HedgedCall.LONG_WORK_NANOS);
+        }
     }
 
     @Test

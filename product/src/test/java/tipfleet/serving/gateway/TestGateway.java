@@ -1,9 +1,12 @@
 package tipfleet.serving.gateway;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +33,7 @@ public final class TestGateway implements AutoCloseable, TipProofs {
 
     private final EventLoopGroup loops;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Map<EventLoop, Forwarder> forwarders = new ConcurrentHashMap<>();
     private final AtomicLong nextPoll = new AtomicLong(1);
     private volatile PollResult latest = PollResult.NONE;
 
@@ -48,7 +52,13 @@ public final class TestGateway implements AutoCloseable, TipProofs {
                 GatewaySettings.DEFAULT_CONNECTIONS,
                 QueryLimits.DEFAULT.idleTimeout(),
                 Duration.ZERO);
-        gateway = new Gateway(settings, network, this, Gateway.Extensions.NONE, loops);
+        var extensions = new Gateway.Extensions(
+                (loop, forwarder) -> {
+                    forwarders.put(loop, forwarder);
+                    return forwarder;
+                },
+                List.of());
+        gateway = new Gateway(settings, network, this, extensions, loops);
         if (replicas.length > 0) {
             gateway.setReplicas(List.of(replicas));
         }
@@ -74,6 +84,16 @@ public final class TestGateway implements AutoCloseable, TipProofs {
 
     public void awaitReady(int replicas) {
         TestServer.eventually().until(() -> metric("replicas_ready") == replicas);
+    }
+
+    /** Makes every loop believe that answers have been slow enough for this delay. */
+    void hedgeAfter(long nanos) {
+        forwarders.forEach((loop, forwarder) -> loop.submit(() -> {
+                    while (forwarder.hedging.delayNanos() < nanos) {
+                        forwarder.hedging.answered(nanos);
+                    }
+                })
+                .syncUninterruptibly());
     }
 
     public double metric(String name) throws IOException {
