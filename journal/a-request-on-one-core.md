@@ -81,6 +81,15 @@ We lined up each 100 ms of waits over 10 ms with every thread's scheduler counte
 
 Lowering the imports from nice 7 to 9 would add about 5% by calculation. We did not try it, since tip lag ranks above the rate.
 
+## The benchmark afterwards
+
+Three runs of `f57a128`, alternating with 0.4.0, gave 14,300, 9,600 and 14,300 direct requests/s against 16,200, 15,000 and 25,000. So the loss is smaller
+than it was, and remains. Behind a gateway they gave 43,700, 37,500 and 43,700. Both goals are missed, though the traced runs above had passed 20,000 once and 50,000 twice.
+
+The core was probably not full. In two runs the step at 15,000/s failed, at 17 and 37 ms, as it met a fork that took 1.4 s. A replica that lacks a block
+for a second holds its queries to 40%, and at that rate they need 44%. We did not trace it. In the other run the first step failed, and tip lag was 0.7 s from start to end, which
+is about the feed's pace for a fleet that stalls.
+
 ## Cutting
 
 Cutting took 64 ms a block for one of two replicas, which keeps every run, and 33 ms for one of 40. That is 3% and 2% of a core, and no symbol was over 15% of it, so we
