@@ -118,4 +118,4 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Thirty minutes at 400](proof-at-400.md) | No answer was wrong in two runs. [Tip leases](leases.md), [shares](gateway-shares.md) and [cells](churn.md) took the p99 on defaults from 132 to 36 ms, and the overload after losing 60% from lasting to a minute. |
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
-| [The check of 0.5.0](check-of-0.5.0.md) | A separate model found no wrong answer in 3.3 million. Refusals came late after a power loss of every node on an overloaded machine, which is still open. |
+| [The checks of 0.5.0](check-of-0.5.0.md) | Two checks by separate models found no wrong answer in 7 million. Refusals come late just after every node starts cold, and for a costly call while the archive hangs. |

@@ -1,102 +1,132 @@
-# The check of 0.5.0
+# The checks of 0.5.0
 
-A separate model found no wrong or older answer in 3.3 million, and no lost tip; but `tipfleet chaos` failed P3's promptness and `SERVICE` twice, after a power loss of every node on an overloaded machine.
+A separate model found no wrong or older answer in 3.7 million, and no lost tip, under the faults that the promises cover. P3's promptness is broken in two
+cases: just after every node starts cold, where `SERVICE` breaks too, and for a costly call while the archive hangs.
 
-## Method
+## The first check, in brief
 
-The model that made this check wrote none of the product. It read [the promises](../docs/promises.md) and the manual, and wrote a Python client that
-shares no code with the project and is not kept in it. The machine had 32 cores and was shared, with a load average of 20 to 130.
+It ran on commits from `c33a94e` to `26841da`, with a client of its own and `tipfleet chaos`, on eight replicas with evicted history. It covered every row of the
+promises' table, strays and twins included, and found no wrong or older answer in 3.3 million.
 
-The client ran `tipfleet up --ledger none --replicas 8 --feeds 2` with a small `--disk-budget`, so that most history was evicted. It posted its own
-ledger to either feed, at about seven blocks a second. That had transfers, finality marks, forks 1 to 6 deep (whole, and block by block), payments
-on both branches, and returns to abandoned branches. It asked the gateway and every replica, over REST, JSON-RPC batches and both kinds of event
-stream. Half of the blocks and transactions that it asked for were uniform over all history, and cursors were carried between servers.
+| Its finding | Since then |
+| --- | --- |
+| Refusals took up to 3.2 s just after every node had lost power | Rarer, but open: finding 1 below |
+| `tipfleet check` counted lawful refusals of old history against `SERVICE` | Fixed, with a narrower excuse |
+| A survivor evicted late, and held the tip for 2.86 s | Fixed in `5d70885` |
+| With the archive away and every replica paused, a reused hash is accepted | A known limit, which [the manual](../docs/publishing.md) gives. Refusing could hold the tip under faults that P4 covers |
+| A false `name_in_use` for a second after a restart of the fleet | Fixed; the second check never saw it |
+
+It also judged the tests that had changed. Those that were looser allowed for the founder's wait of 2 s, waited for the archive before a kill, or took the reused hash.
+
+## The second check's method
+
+The model that made it wrote none of the product. Its Python client and ledger model share no code with the project, and are not kept in it. The host had 32 cores
+and was shared, with a load average of 40 to 270. Most runs had six cores for the whole fleet and the client, and those were often full. Its nodes ran without the optimising compiler.
+
+The fleet had three coordinator nodes, two feeds, three gateways and 3 to 9 replicas with a budget of 20 MB, on MinIO and with TLS between nodes. One gateway had
+`--polls-only`, as did one replica of the larger fleets. Each node stood for a machine: it had its own network namespace, boot id and clock, and all but the gateways had an ext4 volume.
+A small preloaded library set the clock's rate while the node ran. Without separate boot ids, leases would have taken the whole fleet for one clock.
+
+The client posted about four blocks a second, as JSON and in the binary form, with forks 1 to 6 deep and returns to abandoned branches. It sent 150 to 950 requests a second, open
+loop, to every gateway and replica. They were REST, JSON-RPC batches and `eth_getLogs`, half of them for blocks and transactions uniform over history. Four event streams and four WebSockets ran beside them.
 
 | Promise | What was compared |
 | --- | --- |
-| P1 | Every answer with the client's own model, bytes with earlier answers to the same query at that block, and epochs with blocks. |
-| P2 | Every request's start with all earlier ends, on one clock, by the order of publishing and by epoch. Stream events and `?wait=tip` count too. No inner block of a whole branch may be the tip. |
-| P3 | The form of every refusal, any wait over 2 s at a running node, and any answer without a quorum. |
+| P1 | Every answer with the model, bytes with earlier answers to the same query at that block, and epochs with blocks. |
+| P2 | Every request's start with all earlier ends, on one clock, by the order of publishing and by epoch. Stream events count too. No inner block of a whole branch may be the tip. |
+| P3 | The form of every refusal, and any refusal over 2 s at a running node. After a cut, a front that only polls may answer nothing, and any other nothing after 2 s. |
 | P4 | The time from a fault to the first answer from a block that was posted after it. |
 | P5 | P2's order across each loss, and then an export of the whole chain and of abandoned tips. |
-| Streams | Each block is the child of the last, each fork names the true ancestor, and no mark runs ahead, across reconnections. |
+| Streams | Each block follows the last, and each fork names the true ancestor. Subscribed logs have no gap, and those of abandoned blocks are removed. |
 
-To see that it could fail, one run posted a block with a transaction left out, and added one stale answer to the record. Both were reported.
+The checker can fail. It reported a header that was changed in its model. It also reported 512 older answers when a front and all its witnesses had clocks at a
+thousandth of their rate, which is outside the promises. That shows too that a gateway and a replica were really reading under leases.
 
 ## Counts
 
-| Commit | Client | Budget | Episodes | Answers | Result |
+| Commit | Client | Replicas | Episodes | Answers | Result |
 | --- | --- | --- | --- | --- | --- |
-| `c33a94e` | own | 20 MB | 27 | 322,128 | kept; finding 3 |
-| `60b0246` | own | 20 MB | 18 | 284,000 | kept |
-| `9d08e1d` | own | 200 MB | 4 | 72,108 | kept |
-| `26841da` | own | 20 MB | 19 | 239,920 | kept |
-| `c33a94e` | `chaos` | 20 MB | 41 | 1,169,176 | P3 and `SERVICE` broken |
-| `26841da` | `chaos` | 20 MB | 44 | 1,238,365 | P3 and `SERVICE` broken |
+| 0.4.0, then `ea18f156` | own | 3 | 4 | 9,791 | kept |
+| `ea18f156` | own | 9 | 23 | 84,960 | 3 late refusals after a power loss |
+| `bddac278` | own | 9 | 14 | 165,501 | 845 late refusals at the first start, 1 in a slow spell of the host, and 15 late or missing with the archive hung |
+| `bddac278` | own | 3 | 6 | 24,122 | 4 calls with no response in 4 s, with the archive hung |
+| `bddac278` | own | 3 | 4 | 12,735 | finding 2, on purpose |
+| `bddac278` | own | 8 | 10 | 54,042 | 28 late or missing refusals after a power loss |
+| `3a675f43` | `chaos`, seed 90517 | 8 | | 1,131,332 | P3, P4, P5 and `SERVICE` broken, all by time, at a load average of up to 270 |
+| `bddac278` | `chaos`, seed 90517 | 8 | | 1,299,465 | P3 and `SERVICE` broken, on twelve cores that were set aside for it |
+| `bddac278` | `chaos`, seed 41177 | 5 | | 926,059 | P3 and `SERVICE` broken, on eight shared cores |
 
-The last commit has every fix named below. The own client's answers include stream events. Its runs had 8,640 blocks, 626 forks and 202,801 comparisons
-of bytes. All four chains exported whole. All 1,326 abandoned tips had a file in the archive, and the 60 that were exported equalled what was posted.
-Two more starts were mistakes in its setup: one never founded a fleet, and one was stopped at once. It also sent some queries to a stray feed and
-coordinator, whose errors are not counted.
+The own client also checked 217,630 stream events, and compared bytes 132,952 times, over 3,081 blocks and 235 forks. All six chains exported whole. In the five runs without a
+restore from a copy, all 637 abandoned tips were in the archive, and the 60 that were exported equalled what was posted.
 
-| Row of the promises' table | What was done | What clients saw |
-| --- | --- | --- |
-| Crashes, pauses and restarts | One or seven replicas, the leader with replicas, a quorum, the gateway, everything | With a quorum, a new block within 1.3 s, apart from finding 3. Without one, none of 3,078 attempts was answered, and none took over 0.71 s. |
-| Empty or old disks on a minority, and on replicas and feeds | The leader with four replicas, each feed, every replica at once, and random mixtures | No step back. With every replica wiped, the tip moved again in 10 to 13 s. |
-| Empty or old disks on most coordinator nodes | All three old, with old replicas or with the archive away; all three empty; every node empty | No step back. Empty disks took one `restore`. |
-| The archive is away | For 14 to 60 s, alone and with kills, wipes and a restart of the coordinator | An alarm, and refusals of old history. The tip moved until the budget was full, and again within 2 s of the return. |
-| Strays, and two replicas or feeds with one name | Folders of another fleet, also relabelled with our cluster's name; twins of a running and of a paused replica, and of a feed | Strays and twins of running nodes stayed out, and said why. The paused replica's twin took over, with right answers. |
-| Two coordinators with one name | The paused leader was replaced, and then resumed | It stopped by itself, and said why. |
+One more start, at a load average of 260, served nothing in 90 s and was stopped. One alarm was the client's mistake: it timed P4 with the disks of two replicas in three frozen, when the tip may wait.
+
+| Fault | What clients saw |
+| --- | --- |
+| A front with a lease is paused with its clock frozen, with and without a cut, or is cut off with its clock at 0 to 0.8 of its rate | No older answer. The tip moved within 1.7 s. |
+| A coordinator node's clock runs 1.2 to 50 times as fast, or a node's clock jumps, while a front is cut off; a node's or front's clock runs at 0.05 to 20 | No older answer. |
+| A node restarts, or the quorum is lost, while a cut-off gateway's clock is frozen | No older answer. A gateway that runs with its clock frozen leaves some requests waiting, as the promises allow. |
+| Fronts or a minority with the leader are cut off, one way too | The last request to be answered was sent 80 ms after a two-way cut. Fronts that only poll answered none. The tip moved within 1.4 s. |
+| The leader and most replicas are killed or paused; some nodes are wiped or lose power | The tip moved within 2.0 s. |
+| Old or empty disks on every coordinator node; every replica wiped; every node loses power | No step back. Empty coordinator disks took one `restore`. |
+| Writes hang on two replicas of nine, on the leader, or on a feed | The tip moved within 3 s, but for 3.01 s with the feed, of which 2.5 s was the client's own time-out. |
+| 47 large posts were cut off, stalled or ended with rubbish, and another body then came under the same hash | Only the second body was served. |
+| Two bodies with one hash raced 21 times, and a second came after the first 16 times | Never were both accepted. |
+| The archive hangs for 7 s, while the leader and a replica are killed | The tip moved within 0.6 s. Old history was refused, but see finding 2. |
+| `etc/backup-archive` copies the live bucket, and every disk is then wiped | The copy restored to a tip no older than the backup's start. All answers were right, then and after the later blocks were posted again. |
+| A fleet of 0.4.0 is upgraded by the changelog's steps, to credentials with roles | It went on from its last tip. Old blocks were answered rightly, and its 40 abandoned tips reached the archive. |
 
 ## Findings
 
-**1. Open: refusals are late just after every node has lost power.** This command exited with 1 both before and after two fixes:
+**1. Open: refusals are late, and requests fail, just after every node starts cold.** This command still exits with 1:
 
     ./tipfleet chaos --dir DIR --seed 90517 --replicas 8 --power-loss --replica-option=--disk-budget=20MB --duration 8m
 
-In the first seconds of serving after three of its four such power losses, refusals and time-outs took 2.0 to 3.2 s, where the limit is 2 s. There were 65 in
-the first run and about 600 in the second. In those seconds 2,380 requests of the second run failed despite retries, and about 1,600 of the first.
-Thirteen cold JVMs then meet a backlog of retries and reads of the archive. The first run led to two real fixes: a call's deadline now counts from
-its arrival, and the gateway looks at it in time. They did not cure this. The load average was 75 to 110 at the second run's failure, and 62 at its
-clean restart, so starvation is a likely cause. That is not proved, and needs a run on a quiet machine.
+With twelve cores set aside, 11 waits took 2.0 to 2.7 s, where the first check had about 600. And 1,509 requests failed despite retries. Those that the report lists came within 25 s of its two power losses of
+every node. So other work on the host, which the first check suspected, is not the whole cause. Thirteen cold JVMs still share those cores, and meet a backlog of retries.
 
-**2. Open: `tipfleet check` raises a false alarm when the archive is away and history is evicted.** It counted about 850 failed requests in each run
-against `SERVICE`, amid `history_unavailable` refusals that the promises allow. [The manual](../docs/fault-testing.md) now says so. Through a
-gateway, that refusal arrives as `no_replica`, which hides its cause.
+Seed 41177 had four waits of up to 3.9 s in the first ten seconds of its run. It had 8,283 failed requests, some then and some while one cold replica served alone after all five had lost power. `SERVICE` promises that none fails
+while one replica is well, which holds only if that replica can carry the load. The own client saw late refusals in two power losses of two with eight or nine replicas on six cores, and in
+neither of two with three replicas. No run gave each node a core of its own.
 
-**3. Fixed: eviction was late.** With seven replicas killed, the survivor refused the next block for 2.1 s for lack of room, though most of its disk
-was cache. The tip took 2.86 s of P4's 3 s. Since `5d70885` such a block evicts at once. The last run had no such refusal, and took 0.9 s.
+**2. Open: while the archive hangs, a costly call is refused only after 10 s.** Stop the S3 server with SIGSTOP. Then send one batch that reads over 256 KiB of recent blocks, and then logs of
+evicted ones. It was refused after 10.0 s, direct and through a gateway, on an idle fleet. The search alone was refused after 1.26 s. Single `eth_getLogs` calls meet this too.
 
-**4. A known limit: a reused hash can be accepted.** With the archive away and every replica paused, block 401 with the hash of block 5 got 202, and became the
-tip. After that, look-ups and `export` by that hash gave only the new block. Release 0.4.0 answered 503. It stays because that refusal could
-hold the tip under faults that P4 covers, and [the manual](../docs/publishing.md) gives the consequence.
+One read of the archive may use the call's whole deadline, and it holds one of the replica's two threads for costly calls meanwhile. [The API's limits](../docs/api.md#limits) allow
+10 s, but P3 allows 2 s. `tipfleet chaos` cannot find it, since its absent archive fails at once.
 
-**5. Open, and small:** after a restart of the whole fleet, replicas refuse for about a second with `name_in_use`, though they have no twin.
+**3. Fixed in `c12d1b1b`: the promises asked too much of an older answer.** They said that it needs two wrong clocks and a missed recall. The clocks are enough, since a lease that is not
+renewed is counted out with no recall. A replica that was never cut off showed it.
 
-## The tests that were changed
+**4. Open, and small: a false report of damage.** In one of 13 wipes of one run, a replica that was catching up logged that a missing block file "is damaged", and fetched it again in 26 ms. Nothing had
+been damaged, and no client saw it.
+
+The code of the leases was read against [the protocol](../docs/protocol.md#tip-leases), and the S3 client for its paging, errors and ranges. Neither gave another finding.
+
+## The tests that were changed since `820f95a`
 
 | Tests | As strict as before? |
 | --- | --- |
-| The `check` package | Stricter: it holds P4 and service down to one replica, drops the excuse for a lower branch, and catches half a branch. One excuse is new, and too wide: with the archive away and any replica impaired, any read may fail. |
-| `FailoverTest`, `SimulatedCluster` | No. Recovery may take 4 s where it had 2 s, and the first start 3.5 s. The founder's wait of 2 s explains both. |
-| `RandomFaultsTest` | Mixed. It has more runs, faults and planted bugs. But calm lasts 10 s instead of 3 s, and with old disks only recorded commits are owed. |
-| `BackupsIT` | Stricter, in that it demands the last tip where it took a refusal. Looser, in that it waits for the archive to have the blocks before the kill. |
-| `CoordinatorFaultsIT`, `ReplicaRecoveryIT` | Stricter: no operator may help. The case of tips known only to replicas moved to `BackupsIT`. |
-| `RestoreTrial`, `QuorumTrial` | Mixed. One replica may carry the tip, but the feed's folder no longer goes back, and a second passes before the restore. |
-| `FeedNodeTest` | No for the reused hash, as finding 4 says. Yes for the coordinator that went back. |
-| `FeedIT`, `ContractIT`, `FleetStoriesTest`, `ImportPlanTest`, `GateTest`, `StreamTest`, `EnvelopeTest`, `LogsTest`, `MethodsTest`, `Replies`, `upstream.ts` | Yes, for the new behaviour. |
-| `StoreModelTest`, `StoreDamageTest`, `RecoveryTest`, `BranchReaderTest` | Their subjects changed, and each has counterparts. These were mostly judged by the cases' names. |
-| `FollowerIT` | Slightly looser. It skips `size`, which a unit test has, and `blobGasPrice`, in every receipt. Its workload is harder. |
-| `LimitsTest`, `AlertsIT` | Slightly looser: pins may reach zero later, and two metrics are left to another test. |
-| `NetworkTest` | Looser by design: a certificate now suffices. Another authority is still refused. |
-| `ForwardingTest`, `GatewayTest` | Mostly. No successor was found for a stream's subscriber that never reads. |
+| P3 in `tipfleet check` | No. Every front gets 2 s after a cut, and the case that allowed nothing was deleted. That is the promise for a lease, but looser than it for `--polls-only`. |
+| `ForksIT` | It waits 140 ms after the cut, as the promise allows. A new case holds `--polls-only` to nothing, but on a busy host that passed without the option too. |
+| The simulation's P3 | Yes for replicas that poll. Those with leases get 150 ms, which is stricter than the promise. |
+| The simulation's clocks | Looser than before in the seven fleets of ten with leases, which have one wrong clock at a time. That is the promise. |
+| `SERVICE` | Stricter for other reads, which an absent archive no longer excuses. Reads of old history are excused then, as the promises say. |
+| Benching and probation | Changed with the rule: the story of a slow replica expects five benchings, not two. Three new stories bound the rule, and P4's limits are the same. |
+| `GatewayTest` | Yes. One case had come to repeat itself until a trial passed, and since `bddac278` it has one trial again. The subscriber that never reads has its test back. |
+| `OwnersTest` | Slightly looser: a replica may be first owner of one more shard, and 1,000 replicas keep 16 copies, not 20. No promise rests on either. |
+| Tests tagged `long` | The same, and CI runs them. Plain `scripts/test` now leaves out the model checks, the log's random faults, and most planted bugs and recovery stories. |
+| `SharedHistoryTest`'s faults and planted bugs; the two models of recovery | They moved to `HistorySimulationTest` and into one model. These were judged by the cases' names. |
+| `WrongClocksIT`, `ChaosIT`, `BackupsIT`, `DiskBudgetIT`, `StoreDamageTest` | Stricter. |
+| `LostQuorumIT`, `CoordinatorTest`, `ImportPlanTest`, `TipPollerTest` | Yes, for the new behaviour. |
 
-The other deleted tests went with their subjects, such as the handover, the roll call, RocksDB and the feed's memory.
+The other deleted tests went with their subjects: the warm-up, the prefetcher and the load client's parser of responses.
 
 ## Not checked
 
-- Real machines, more than eight replicas, full-size blocks, S3, TLS, and any speed target.
-- Runs long enough for replaced runs to be deleted from the archive, or for the deeper merges.
-- WebSocket subscriptions, logs, the Ethereum follower, the upstream node, and the upgrade from 0.4.0.
-- Partitions, power loss, damaged or full disks and stepped clocks were checked only by the project's own `chaos`. Clock rates and a slow archive were not checked.
-- The budget was sampled after each episode, and not all the time. It was never passed.
+- Real machines, more than nine replicas, and so cells and gateways' shares. Full-size blocks, Amazon's S3, and any speed target.
+- Runs long enough for replaced runs to be deleted from the archive, also during a backup. An upgrade with more history than the disk budget.
+- Five coordinator nodes, nodes that share some machines but not all, and disks whose reads hang.
+- Strays and twins, finality marks and cursors, which only the first check covered.
+- The Ethereum follower, the upstream node, and the code against Netty's source. The S3 client was not compared with Amazon's documents.
+- Changes to tests of the relay, the block file and the load client were not read.
