@@ -1,6 +1,6 @@
 # The checks of 0.5.0
 
-A separate model found no wrong or older answer in 3.7 million, and no lost tip, under the faults that the promises cover. P3's promptness is broken in two
+A separate model found no wrong or older answer in 3.9 million, and no lost tip, under the faults that the promises cover. P3's promptness is broken in two
 cases: just after every node starts cold, where `SERVICE` breaks too, and for a costly call while the archive hangs.
 
 ## The first check, in brief
@@ -55,6 +55,7 @@ thousandth of their rate, which is outside the promises. That shows too that a g
 | `3a675f43` | `chaos`, seed 90517 | 8 | | 1,131,332 | P3, P4, P5 and `SERVICE` broken, all by time, at a load average of up to 270 |
 | `bddac278` | `chaos`, seed 90517 | 8 | | 1,299,465 | P3 and `SERVICE` broken, on twelve cores that were set aside for it |
 | `bddac278` | `chaos`, seed 41177 | 5 | | 926,059 | P3 and `SERVICE` broken, on eight shared cores |
+| `bddac278` | `chaos`, a script of two power losses of every node | 8 | 5 | 234,957 | kept, on twenty cores of a quieter host |
 
 The own client also checked 217,630 stream events, and compared bytes 132,952 times, over 3,081 blocks and 235 forks. All six chains exported whole. In the five runs without a
 restore from a copy, all 637 abandoned tips were in the archive, and the 60 that were exported equalled what was posted.
@@ -87,7 +88,8 @@ every node. So other work on the host, which the first check suspected, is not t
 
 Seed 41177 had four waits of up to 3.9 s in the first ten seconds of its run. It had 8,283 failed requests, some then and some while one cold replica served alone after all five had lost power. `SERVICE` promises that none fails
 while one replica is well, which holds only if that replica can carry the load. The own client saw late refusals in two power losses of two with eight or nine replicas on six cores, and in
-neither of two with three replicas. No run gave each node a core of its own.
+neither of two with three replicas. A script of two such power losses kept every promise on twenty cores of a quieter host. That points to processor time, but its history was a quarter as long,
+and the failing seed was not run there.
 
 **2. Open: while the archive hangs, a costly call is refused only after 10 s.** Stop the S3 server with SIGSTOP. Then send one batch that reads over 256 KiB of recent blocks, and then logs of
 evicted ones. It was refused after 10.0 s, direct and through a gateway, on an idle fleet. The search alone was refused after 1.26 s. Single `eth_getLogs` calls meet this too.
@@ -95,7 +97,7 @@ evicted ones. It was refused after 10.0 s, direct and through a gateway, on an i
 One read of the archive may use the call's whole deadline, and it holds one of the replica's two threads for costly calls meanwhile. [The API's limits](../docs/api.md#limits) allow
 10 s, but P3 allows 2 s. `tipfleet chaos` cannot find it, since its absent archive fails at once.
 
-**3. Fixed in `c12d1b1b`: the promises asked too much of an older answer.** They said that it needs two wrong clocks and a missed recall. The clocks are enough, since a lease that is not
+**3. Fixed in `376b55b8`: the promises asked too much of an older answer.** They said that it needs two wrong clocks and a missed recall. The clocks are enough, since a lease that is not
 renewed is counted out with no recall. A replica that was never cut off showed it.
 
 **4. Open, and small: a false report of damage.** In one of 13 wipes of one run, a replica that was catching up logged that a missing block file "is damaged", and fetched it again in 26 ms. Nothing had
