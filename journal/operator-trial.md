@@ -24,7 +24,7 @@ panels have not been seen.
 
 | Finding | Change |
 | --- | --- |
-| The copy's newest catalog was ahead of its newest record, as it will be in any copy of terabytes | See [the archive's entry](archive.md) |
+| The copy's newest catalog was ahead of its newest record, as it will be in any copy of terabytes | `etc/backup-archive`, and [a restore that trims later catalogs](seam-faults.md). Tried again between two MinIO buckets, with 300 blocks passing during the copy, the restored fleet served |
 | Every change of a setting, and every first boot from an image, trained the JVM's cache again for a minute before the replica started | Only an upgrade trains, or an image that has no cache |
 | `install` compared only the jar, so the manual's step for a new JDK restarted nothing (found by reading) | It compares the JDK too |
 | The manual says `tipfleet`, which was on no path | `install` links it |
