@@ -77,8 +77,11 @@ In [the long run](../docs/performance.md), every host noted its stolen time ever
 So the wait is about twice the bare one on equal hosts, and the target of 1.3 times is missed. Our hosts were in the last column for 23% of the time, and the bare one for 7%.
 By calculation a hedged request takes 6.7 ms here: two medians of 2.1 ms, one more for the hedge, and the client's hop to its gateway. The bare client spins on its core, so its round trip is 1.4 ms, and it has no such hop.
 
-Folding the balances is the largest cause left in the replicas, since all of them do it in the same minutes. During the first fold even the best client had windows of 14 and 19 ms. Giving a key's
+Folding the balances was the largest cause in the replicas during that hour, since all of them do it in the same minutes. During the first fold even the best client had windows of 14 and 19 ms. Giving a key's
 owners different times would let a hedge hide it, and has not been built. Forks added 0.3 to 1.3 ms to the best client's median window.
+
+The last 20 minutes of that run were worse for another reason, which was not traced. All four clients had 20 to 28 ms alike, so it lies in the replicas. The second level of merging
+began about then, on every replica at once, and at four replicas calls to other owners were two to five times as frequent as before. A merge may be evicting parts that queries need.
 
 ## What else was tried
 
