@@ -50,7 +50,10 @@ class DiskBudgetIT {
             }
             fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
             assertEveryAnswerIsRight(fleet);
-            assertThat(firstBlockOverRpc(fleet)).isEqualTo(firstBlock);
+            // A replica that is late with a block refuses until it has it, as P3 says.
+            assertThat(UpFleet.eventually(
+                            () -> firstBlockOverRpc(fleet), body -> !body.contains("does not hold the tip")))
+                    .isEqualTo(firstBlock);
         }
     }
 
