@@ -50,9 +50,8 @@ class DiskBudgetIT {
             }
             fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
             assertEveryAnswerIsRight(fleet);
-            // A replica that is late with a block refuses until it has it, as P3 says.
-            assertThat(UpFleet.eventually(
-                            () -> firstBlockOverRpc(fleet), body -> !body.contains("does not hold the tip")))
+            // A replica that is late with a block is benched or catching up, and refuses, as P3 says.
+            assertThat(UpFleet.eventually(() -> firstBlockOverRpc(fleet), body -> !body.contains("retry on another")))
                     .isEqualTo(firstBlock);
         }
     }
