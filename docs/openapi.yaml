@@ -850,7 +850,7 @@ components:
         waitingFor:
           type: [string, 'null']
           description: >-
-            Why the tip is not moving at this moment: copies, most_replicas, stragglers or record.
+            Why the tip is not moving at this moment: copies, most_replicas, stragglers, archive or record.
         holdingBack: {type: array, items: {type: string}, description: The serving replicas that lack the next block.}
         alarms: {type: array, items: {$ref: '#/components/schemas/Error'}}
         coordinators: {type: array, items: {type: object, required: [id, url, role, generation, term, logIndex]}}

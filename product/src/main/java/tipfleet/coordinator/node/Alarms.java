@@ -112,6 +112,7 @@ final class Alarms {
         return switch (wait) {
             case NOTHING, RECORD -> "the next tip is being agreed";
 
+            case ARCHIVE -> "the archive is away, and going on without it could lose a tip or the order of blocks";
             case COPIES -> "no replica holds the next block, or it has only one durable copy";
             case MOST_REPLICAS -> "most replicas lack the next block";
             case STRAGGLERS -> "some replicas lack the next block";

@@ -47,6 +47,7 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     private final ObjectStore archive;
     private final Executor blocking;
+    private final LogPager pager;
     private final AtomicLong writes = new AtomicLong();
     private final AtomicBoolean collecting = new AtomicBoolean();
 
@@ -54,6 +55,7 @@ public final class ArchiveRecords implements RecoveryArchive {
     public ArchiveRecords(ObjectStore archive, Executor blocking) {
         this.archive = archive;
         this.blocking = blocking;
+        pager = new LogPager(archive);
     }
 
     @Override
@@ -63,13 +65,11 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     @Override
     public CompletableFuture<?> writeRecord(Checkpoint record) {
-        return call(() -> put(key(record.position()), ChecksummedFrames.frame(RECORD_FORMAT, CODEC.encode(record))))
-                .thenRun(() -> {
-                    if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0
-                            && collecting.compareAndSet(false, true)) {
-                        blocking.execute(this::collect);
-                    }
-                });
+        return call(() -> putWithPages(record)).thenRun(() -> {
+            if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0 && collecting.compareAndSet(false, true)) {
+                blocking.execute(this::collect);
+            }
+        });
     }
 
     @Override
@@ -81,6 +81,12 @@ public final class ArchiveRecords implements RecoveryArchive {
     public static @Nullable Chain newestChain(ObjectStore archive) throws IOException {
         Checkpoint record = new ArchiveRecords(archive, Runnable::run).newestRecordAfter(LogPosition.START);
         return record == null ? null : StateEncoding.snapshot(record.state()).chain();
+    }
+
+    private String putWithPages(Checkpoint record) throws IOException {
+        String key = put(key(record.position()), ChecksummedFrames.frame(RECORD_FORMAT, CODEC.encode(record)));
+        pager.writePagesOf(record);
+        return key;
     }
 
     private String put(String key, byte[] content) throws IOException {

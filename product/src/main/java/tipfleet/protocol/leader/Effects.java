@@ -15,7 +15,8 @@ public interface Effects {
     void startRound(long term, long round);
 
     /**
-     * Stores the committed state in the archive, or a later one, and keeps trying. The host answers with
+     * Stores the committed state in the archive, or a later one, and then the pages of the settled log that it completes.
+     * It keeps trying. The host answers with
      * {@link Coordinator#recordWritten}. Numbers count up from 1 in each term.
      */
     void writeRecord(long term, long number);

@@ -86,6 +86,8 @@ public record FleetStatus(
         MOST_REPLICAS,
         /** Those who lack the next block are still within their grace. */
         STRAGGLERS,
+        /** Going on without the archive could lose a tip, or the order of settled blocks. */
+        ARCHIVE,
         /** The next tip is being chosen, recorded in the archive and started. */
         RECORD;
 

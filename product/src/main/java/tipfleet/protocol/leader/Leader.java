@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.Tip;
@@ -29,6 +30,8 @@ final class Leader {
     private final Grants grants;
     private final TipChange tipChange;
     private final TipWaitAccounting tipWaits = new TipWaitAccounting();
+
+    private boolean awaitsPages;
 
     Leader(long term, Policy policy, Replay log, ServedTip served, Feeds feeds, Effects effects, long now) {
         this.term = term;
@@ -108,10 +111,7 @@ final class Leader {
         fleet.advance(now);
         stragglers.advance(now).forEach(benched -> grants.push(benched, now));
         Registered next = tipChange.isIdle() ? nextTip() : null;
-        if (next != null) {
-            stragglers.choosing(next, now);
-            tipChange.choose(log.chain().moveTip(next.hash(), policy.forkWindow(), fleet.appliedByHoldersOf(next)));
-        }
+        awaitsPages = next != null && !choose(next, now);
         tipChange.advance(now);
         if (tipChange.isRecorded() && fleet.unready().isEmpty()) {
             tipChange.start();
@@ -222,6 +222,18 @@ final class Leader {
         }
     }
 
+    /** The chain goes on remembering the entries that are not sealed, as far as it can, so that replicas need no archive for them. */
+    private boolean choose(Registered next, long now) {
+        long needless = Math.min(tipChange.paged().count(), fleet.appliedByHoldersOf(next));
+        ChainEvent.TipMoved move = log.chain().moveTip(next.hash(), policy.forkWindow(), needless);
+        if (!tipChange.paged().allows(log.chain(), move)) {
+            return false;
+        }
+        stragglers.choosing(next, now);
+        tipChange.choose(move);
+        return true;
+    }
+
     /** The newest successor of the tip that is durable, and that all but a few of the serving replicas hold. */
     private @Nullable Registered nextTip() {
         if (log.successors().isEmpty()) {
@@ -241,6 +253,8 @@ final class Leader {
             return tipChange.isRecorded() ? Wait.STRAGGLERS : Wait.RECORD;
         } else if (log.successors().isEmpty()) {
             return Wait.NOTHING;
+        } else if (awaitsPages) {
+            return Wait.ARCHIVE;
         } else if (fleet.counts().durable() <= log.tipOrder()) {
             return Wait.COPIES;
         }

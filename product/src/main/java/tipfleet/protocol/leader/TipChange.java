@@ -34,6 +34,8 @@ final class TipChange {
     private final Replay log;
     private final Effects effects;
 
+    private final PagedEntries paged = new PagedEntries();
+
     private Phase phase;
     private long recordsAsked;
     private long recordsWritten;
@@ -56,6 +58,10 @@ final class TipChange {
         return phase == Phase.IDLE;
     }
 
+    PagedEntries paged() {
+        return paged;
+    }
+
     void choose(ChainEvent.TipMoved move) {
         phase = Phase.CHOOSING;
         effects.propose(term, new Command.ChooseTip(term, log.chain().lastFork(), move));
@@ -71,6 +77,7 @@ final class TipChange {
 
     void recordWritten(long number, long now) {
         recordsWritten = Math.max(recordsWritten, number);
+        paged.recordWritten(number);
         archiveIsLate = false;
         unrecordedSince = recordsWritten == recordsAsked ? Timing.NEVER : now;
     }
@@ -107,6 +114,7 @@ final class TipChange {
     private void writeRecord(long now) {
         askedAt = now;
         unrecordedSince = Math.min(unrecordedSince, now);
-        effects.writeRecord(term, ++recordsAsked);
+        paged.recordAsked(++recordsAsked, log.chain());
+        effects.writeRecord(term, recordsAsked);
     }
 }

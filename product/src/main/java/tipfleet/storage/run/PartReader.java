@@ -3,6 +3,7 @@ package tipfleet.storage.run;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.DamagedFileException;
@@ -58,6 +59,15 @@ public final class PartReader {
         Cursor all = new Cursor(pageBefore(from, Long.MAX_VALUE), range.lastPoint(), SCAN_BYTES);
         all.firstPoint = from;
         return all;
+    }
+
+    /** Gives the value of every entry, in the order of their points. */
+    public void forEachValue(Consumer<Bytes> action) throws IOException {
+        RunCursor entry = scan(part);
+        while (entry.next()) {
+            action.accept(
+                    Bytes.read(ByteBuffer.wrap(entry.bytes, entry.valueAt, entry.valueLength), entry.valueLength));
+        }
     }
 
     /** Checks every byte that a read could use. */

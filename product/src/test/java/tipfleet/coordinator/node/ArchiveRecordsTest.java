@@ -4,18 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.Generation;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.history.ArchivedLog;
+import tipfleet.storage.history.LogPages;
 
 class ArchiveRecordsTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -24,6 +39,7 @@ class ArchiveRecordsTest {
     private final FakeObjectStore store = new FakeObjectStore();
     private final Archive archive = Archives.over(store);
     private final ArchiveRecords records = new ArchiveRecords(archive, Runnable::run);
+    private final GrowingChain ledger = new GrowingChain(1);
 
     @Test
     void theNewestRecordIsThatOfTheHighestPositionInWhateverOrderWritesLand() {
@@ -81,13 +97,81 @@ class ArchiveRecordsTest {
         assertThat(list(LogPosition.START).record().position().index()).isEqualTo(last);
     }
 
+    @Test
+    void theNewestRecordAndThePagesGiveEveryEntryThatTheChainHasForgotten() throws IOException {
+        List<Settled> log = serve(300, 1);
+
+        assertThat(archivedLog()).isEqualTo(log);
+        assertThat(ledger.get().recentSettled()).hasSizeLessThan(100);
+    }
+
+    @Test
+    void aRecordIsNotReportedAsWrittenUntilItsPagesAre() throws IOException {
+        BlockInfo tip = ledger.serve(ledger.add(null));
+        for (int i = 0; i < LogPage.ENTRIES; i++) {
+            tip = ledger.serve(ledger.add(tip));
+        }
+        Checkpoint record = record(1, 1, 1);
+        ObjectStore refusing = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (arguments[0].toString().startsWith(LogPages.PREFIX)) {
+                        throw new ArchiveAwayException("access denied");
+                    }
+                    return method.invoke(archive, arguments);
+                });
+
+        assertThat(new ArchiveRecords(refusing, Runnable::run).writeRecord(record))
+                .isCompletedExceptionally();
+        assertThat(ArchiveRecords.newestChain(archive)).isEqualTo(ledger.get());
+    }
+
+    @Test
+    void aLaterGenerationReplacesThePagesOfAHistoryThatWasLost() throws IOException {
+        GrowingChain lost = new GrowingChain(1);
+        lost.block(0, new Hash(0, 0, 0, 0));
+        BlockInfo tip = null;
+        for (int index = 1; index <= 200; index++) {
+            tip = lost.serve(lost.add(tip));
+            Bytes state = StateEncoding.encode(ReplicatedState.Snapshot.of(lost.get(), List.of()));
+            records.writeRecord(new Checkpoint(new LogPosition(1, 1, index), state))
+                    .join();
+        }
+
+        List<Settled> log = serve(200, 2);
+
+        assertThat(archivedLog()).isEqualTo(log);
+    }
+
+    /** Serves blocks, with a record after each, and returns the entries that they settle. */
+    private List<Settled> serve(int blocks, int generation) {
+        Set<Settled> log = new LinkedHashSet<>();
+        BlockInfo tip = null;
+        for (int index = 1; index <= blocks; index++) {
+            tip = ledger.serve(ledger.add(tip));
+            log.addAll(ledger.get().recentSettled());
+            write(generation, 1, index);
+        }
+        return List.copyOf(log);
+    }
+
+    private List<Settled> archivedLog() throws IOException {
+        List<Settled> read = new ArrayList<>();
+        new ArchivedLog(archive, ArchiveRecords.newestChain(archive)).forEach(0, Long.MAX_VALUE, read::add);
+        return read;
+    }
+
     private void assertDamaged(String key, byte[] content) throws IOException {
         archive.put(key, content, TIMEOUT);
         assertThatThrownBy(() -> list(LogPosition.START)).hasMessageContaining(key + ", is damaged");
     }
 
+    private Checkpoint record(int generation, int term, long index) {
+        Bytes state = StateEncoding.encode(ReplicatedState.Snapshot.of(ledger.get(), List.of()));
+        return new Checkpoint(new LogPosition(generation, term, index), state);
+    }
+
     private Checkpoint write(int generation, int term, long index) {
-        Checkpoint record = new Checkpoint(new LogPosition(generation, term, index), Bytes.wrap(new byte[] {1, 2, 3}));
+        Checkpoint record = record(generation, term, index);
         records.writeRecord(record).join();
         return record;
     }

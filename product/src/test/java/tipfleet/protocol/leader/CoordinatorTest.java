@@ -321,6 +321,23 @@ class CoordinatorTest implements Effects {
         assertThat(offers).containsExactly(StampedChain.EMPTY);
     }
 
+    @Test
+    void withTheArchiveAwayTheTipWaitsRatherThanForgetAnEntry() {
+        for (int i = 0; i < 2_100; i++) {
+            publish();
+            first.holdAll();
+            second.holdAll();
+            pass(i == 0 ? SECOND / 2 : 0, first, second);
+        }
+        assertThat(chain().recentSettled()).hasSize(2_048);
+        assertThat(chain().recentSettled().getFirst().sequence()).isZero();
+        assertThat(coordinator.status(now).leading().waitingFor()).isEqualTo(FleetStatus.Wait.ARCHIVE);
+
+        storeRecord();
+
+        assertThat(chain().tip().block()).isEqualTo(head);
+    }
+
     private BlockInfo serveNext() {
         publish();
         first.holdAll();

@@ -1,0 +1,98 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.history.ArchivedLog;
+import tipfleet.storage.history.LogGapException;
+import tipfleet.storage.history.LogPages;
+
+class ArchivedLogTest {
+    private static final int REMEMBERED = 3;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void anArchiveWithoutPagesGivesEveryEntryFromItsRuns() throws IOException {
+        try (StoreFleet fleet = sealedFleet()) {
+            int sealed = (int) fleet.stores.get("replica-0").inventory().sealedCount();
+            ArchivedLog log = new ArchivedLog(fleet.archive, remembering(fleet.log, sealed));
+
+            assertThat(all(log)).isEqualTo(fleet.log).anyMatch(Settled::abandoned);
+            for (Settled entry : fleet.log) {
+                assertThat(log.find(entry.block().hash())).isEqualTo(entry);
+            }
+            assertThat(log.find(fleet.chain.getLast().hash())).isNull();
+        }
+    }
+
+    @Test
+    void runsStandInForADamagedPage() throws IOException {
+        try (StoreFleet fleet = sealedFleet()) {
+            new LogPages(fleet.archive).write(fleet.log);
+            String page = fleet.archive
+                    .listAll(LogPages.PREFIX, Archives.TIMEOUT)
+                    .getFirst()
+                    .key();
+            byte[] content = fleet.archive.get(page, Archives.TIMEOUT).orElseThrow();
+            fleet.archive.put(page, Arrays.copyOf(content, content.length - 150), Archives.TIMEOUT);
+
+            assertThat(all(new ArchivedLog(fleet.archive, remembering(fleet.log, LogPage.ENTRIES))))
+                    .isEqualTo(fleet.log);
+            assertThat(new LogPages(fleet.archive).supply(fleet.log)).isEqualTo(1);
+            assertThat(fleet.archive.get(page, Archives.TIMEOUT)).contains(content);
+        }
+    }
+
+    @Test
+    void anEntryThatNothingHasIsAGapAndNeverPassedOver() throws IOException {
+        Archive archive = Archives.over(new FakeObjectStore());
+        GrowingChain made = new GrowingChain(1);
+        List<Settled> entries = LongStream.range(0, 3 * LogPage.ENTRIES + REMEMBERED)
+                .mapToObj(i -> new Settled(i, made.block(i, Stores.ORIGIN), false))
+                .toList();
+        ArchivedLog log = new ArchivedLog(archive, remembering(entries, entries.size() - REMEMBERED));
+        new LogPages(archive).write(entries.subList(70, entries.size()));
+
+        assertThat(log.from(70)).isEqualTo(entries.subList(70, 2 * LogPage.ENTRIES));
+        assertThatThrownBy(() -> log.from(69)).isInstanceOf(LogGapException.class);
+        assertThatThrownBy(() -> log.find(Stores.ORIGIN)).isInstanceOf(LogGapException.class);
+
+        new LogPages(archive).supply(entries);
+        assertThat(all(log)).isEqualTo(entries);
+        assertThat(log.find(entries.get(69).block().hash())).isEqualTo(entries.get(69));
+    }
+
+    private StoreFleet sealedFleet() throws IOException {
+        StoreFleet fleet = new StoreFleet(folder, 1, 1, 1_000_000_000);
+        fleet.grow(80);
+        fleet.rest();
+        return fleet;
+    }
+
+    private static Chain remembering(List<Settled> log, int from) {
+        return new Chain(1, null, List.of(), List.of(), null, 0, log.size(), log.subList(from, log.size()));
+    }
+
+    private static List<Settled> all(ArchivedLog log) throws IOException {
+        List<Settled> read = new ArrayList<>();
+        log.forEach(0, Long.MAX_VALUE, read::add);
+        return read;
+    }
+}
