@@ -1,5 +1,6 @@
 package tipfleet.storage.archive;
 
+import tipfleet.storage.blockfile.ChunkDigests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +13,8 @@ import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
 
 /**
- * The block files in the archive. A file gets there only through {@link #upload}, which checks it against its digest and
- * has the store check what arrived. So a block that is present with the right size is one that the archive has verified.
+ * The block files in the archive. An upload is checked against the block's digest, and the store checks what arrived. A file
+ * may still be damaged at rest, so whoever lets the last other copy go must first {@linkplain #isSound read it back}.
  */
 public final class ArchivedBlocks {
     private final ObjectStore archive;
@@ -35,6 +36,26 @@ public final class ArchivedBlocks {
         if (!has(block, timeout)) {
             replace(block, file, deadline.left());
         }
+    }
+
+    /** Like {@link #upload}, but a copy that is there counts only once it has been read back. Returns whether it uploaded. */
+    public boolean mend(BlockInfo block, Path file, Duration timeout) throws IOException {
+        if (isSound(block, timeout)) {
+            return false;
+        }
+        replace(block, file, timeout);
+        return true;
+    }
+
+    /** Reads the whole copy, with that timeout for each piece, and needs no room on the disk. Throws if the archive is away. */
+    public boolean isSound(BlockInfo block, Duration timeout) throws IOException {
+        return ReadBack.isSound(
+                archive,
+                timeout,
+                () -> has(block, timeout)
+                        && ChunkDigests.of(source(block, timeout), block.sizeBytes())
+                                .root()
+                                .equals(block.digest()));
     }
 
     /** Uploads the block whatever the archive holds, to mend a damaged copy. */

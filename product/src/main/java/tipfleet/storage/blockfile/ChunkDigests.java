@@ -17,6 +17,8 @@ import tipfleet.protocol.ledger.Hash;
 public final class ChunkDigests {
     public static final int CHUNK_BYTES = 128 * 1024;
 
+    private static final int PIECE_BYTES = 8 * CHUNK_BYTES;
+
     private final byte[] digests;
 
     private ChunkDigests(byte[] digests) {
@@ -44,6 +46,17 @@ public final class ChunkDigests {
             while (digests.hasRemaining()) {
                 digests.put(sha256(ByteBuffer.wrap(chunk, 0, in.readNBytes(chunk, 0, chunk.length))));
             }
+        }
+        return new ChunkDigests(digests.array());
+    }
+
+    /** Reads in long pieces, since each read of the archive is a request. */
+    public static ChunkDigests of(ByteSource file, long sizeBytes) throws IOException {
+        ByteBuffer digests = ByteBuffer.allocate(chunkCount(sizeBytes) * Hash.BYTES);
+        for (long at = 0; at < sizeBytes; at += PIECE_BYTES) {
+            byte[] piece = new byte[(int) Math.min(PIECE_BYTES, sizeBytes - at)];
+            file.read(at, piece);
+            digests.put(of(ByteBuffer.wrap(piece)).digests);
         }
         return new ChunkDigests(digests.array());
     }

@@ -1,5 +1,7 @@
 package tipfleet.storage.history;
 
+import tipfleet.storage.archive.ArchiveAwayException;
+import java.util.HashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,8 +28,8 @@ import tipfleet.storage.run.SortedRun;
 /**
  * Reads the archive back, slowly and for ever, and mends what is damaged or missing: from this disk, or from the blocks. Each replica
  * checks the parts and blocks at which it has the first turn, so the fleet checks everything once in a pass, and each part
- * is checked by the replica that is likeliest to have a copy. A part at which a read has failed is checked out of turn.
- * One thread owns it.
+ * is checked by the replica that is likeliest to have a copy. A part or block at which a read has failed is checked out of
+ * turn. One thread owns it.
  */
 final class ArchiveScrubber {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveScrubber.class);
@@ -55,7 +57,10 @@ final class ArchiveScrubber {
     private final Supplier<Catalog> catalog;
     private final Supplier<Duties> duties;
     private Iterator<Check> pass = Collections.emptyIterator();
+    private @Nullable Check unfinished;
     private long nextNanos;
+    private long nextSuspectBlockNanos;
+    private final Map<BlockInfo, Long> suspectsCheckedNanos = new HashMap<>();
     private final Map<Part, Long> suspectsDueNanos = new LinkedHashMap<>();
 
     ArchiveScrubber(
@@ -72,6 +77,7 @@ final class ArchiveScrubber {
         this.catalog = catalog;
         this.duties = duties;
         nextNanos = tools.timing().clock().getAsLong() + tools.timing().grace().toNanos();
+        nextSuspectBlockNanos = tools.timing().clock().getAsLong();
     }
 
     TaskStep step() throws IOException {
@@ -84,15 +90,19 @@ final class ArchiveScrubber {
             report(check(suspect, catalog.get().shards()));
             return TaskStep.WORKED;
         }
+        if (checkSuspectBlock(now)) {
+            return TaskStep.WORKED;
+        }
         if (now - nextNanos < 0) {
             return TaskStep.IDLE;
         }
-        pass = pass.hasNext() ? pass : newPass(catalog.get(), now);
-        if (!pass.hasNext()) {
+        pass = unfinished != null || pass.hasNext() ? pass : newPass(catalog.get(), now);
+        Check check = unfinished == null && pass.hasNext() ? pass.next() : unfinished;
+        if (check == null) {
             nextNanos = now + tools.timing().patience().toNanos();
             return TaskStep.IDLE;
         }
-        Checked checked = pass.next().run();
+        Checked checked = finish(check);
         report(checked);
         nextNanos = Math.max(nextNanos, now - LONGEST_CREDIT_NANOS)
                 + restNanos(checked.bytes(), catalog.get(), duties.get().fleetSize());
@@ -109,6 +119,32 @@ final class ArchiveScrubber {
                         .sum();
         double gentle = 1e9 * Math.max(LEAST_OBJECT_BYTES, bytes) / LEAST_BYTES_PER_SECOND;
         return (long) Math.min(gentle, (double) LONGEST_PASS.toNanos() * fleetSize / objects);
+    }
+
+    /** A check that an outage or a full disk cuts short is the next one again, so that the pass leaves nothing out. */
+    private Checked finish(Check check) throws IOException {
+        unfinished = null;
+        try {
+            return check.run();
+        } catch (ArchiveAwayException | DiskFullException e) {
+            unfinished = check;
+            throw e;
+        }
+    }
+
+    /** A check reads the whole file, so there is one in a patience at most, and one of the same block in a grace. */
+    private boolean checkSuspectBlock(long now) throws IOException {
+        BlockInfo block = now - nextSuspectBlockNanos < 0 ? null : blocks.takeSuspect();
+        suspectsCheckedNanos
+                .values()
+                .removeIf(checked -> now - checked > tools.timing().grace().toNanos());
+        if (block == null || block.height() > catalog.get().topHeight() || suspectsCheckedNanos.containsKey(block)) {
+            return false;
+        }
+        report(check(block));
+        suspectsCheckedNanos.put(block, now);
+        nextSuspectBlockNanos = now + tools.timing().patience().toNanos();
+        return true;
     }
 
     /** Many replicas may meet the same damage, so each leaves those before it the time that a rebuild takes. */
@@ -151,11 +187,12 @@ final class ArchiveScrubber {
                 run.parts().filter(part -> duties.get().turn(part) == 0).map(part -> () -> check(part, shards));
         Stream<Check> blockFiles = LongStream.rangeClosed(run.first(), run.kind() == RunKind.BLOCKS ? run.last() : -1)
                 .filter(height -> duties.get().turn(height) == 0)
-                .mapToObj(height -> () -> {
-                    BlockInfo block = blocks.at(height);
-                    return new Checked("block " + block, block.sizeBytes(), blocks.checkArchived(block));
-                });
+                .mapToObj(height -> () -> check(blocks.at(height)));
         return Stream.concat(parts, blockFiles);
+    }
+
+    private Checked check(BlockInfo block) throws IOException {
+        return new Checked("block " + block, block.sizeBytes(), blocks.checkArchived(block));
     }
 
     private Checked check(Part part, Shards shards) throws IOException {

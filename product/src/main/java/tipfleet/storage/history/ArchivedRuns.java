@@ -1,5 +1,6 @@
 package tipfleet.storage.history;
 
+import tipfleet.storage.archive.ReadBack;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
@@ -91,6 +92,11 @@ final class ArchivedRuns {
 
     boolean has(Part part) throws IOException {
         return archive.stat(key(part), TIMEOUT).isPresent();
+    }
+
+    /** Whether the part is there and passes that reading. Throws if the archive is away. */
+    boolean isSound(Part part, ReadBack.Reading reading) throws IOException {
+        return ReadBack.isSound(archive, TIMEOUT, () -> has(part) && reading.run());
     }
 
     /** The sizes of the run's parts that are there, by index. */

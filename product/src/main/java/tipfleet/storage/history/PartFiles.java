@@ -112,15 +112,12 @@ final class PartFiles {
 
     /** Throws if the archive does not answer. */
     boolean isSoundInArchive(Part part, Shards shards) throws IOException {
-        if (!archived.has(part)) {
-            return false;
-        }
-        try (Draft draft = new Draft(part)) {
-            archived.download(part, shards, draft.path, draft.room::growTo);
-            return true;
-        } catch (DamagedFileException e) {
-            return false;
-        }
+        return archived.isSound(part, () -> {
+            try (Draft draft = new Draft(part)) {
+                archived.download(part, shards, draft.path, draft.room::growTo);
+                return true;
+            }
+        });
     }
 
     /** Uploads the cache's copy. Returns false if there is no sound one. */

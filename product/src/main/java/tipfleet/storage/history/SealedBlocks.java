@@ -1,5 +1,6 @@
 package tipfleet.storage.history;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.run.SegmentCutter;
@@ -14,4 +15,8 @@ public interface SealedBlocks extends SegmentCutter.Blocks {
 
     /** Reads the archive's copy of a sealed block, and replaces a bad one with this disk's. */
     CopyHealth checkArchived(BlockInfo block) throws IOException;
+
+    /** A block at whose copy in the archive a read has failed since the last call, if there is one. */
+    @Nullable
+    BlockInfo takeSuspect();
 }

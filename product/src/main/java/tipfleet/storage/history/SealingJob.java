@@ -1,5 +1,6 @@
 package tipfleet.storage.history;
 
+import tipfleet.storage.run.SortedRun;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -168,9 +169,30 @@ final class SealingJob {
     }
 
     private void supply(List<Part> parts) throws IOException {
+        List<Part> lacking = new ArrayList<>();
+        for (Part part : parts) {
+            if (tools.archived().has(part)) {
+                uploaded.add(part);
+            } else {
+                lacking.add(part);
+            }
+        }
+        upload(lacking);
+    }
+
+    /** A part that cannot be cut again is read back before a catalog lets its inputs go. */
+    private void secure(SortedRun run) throws IOException {
+        for (Part part : run.parts().toList()) {
+            if (!PartRebuilder.canRebuild(part) && !tools.files().isSoundInArchive(part, shards)) {
+                upload(List.of(part));
+            }
+        }
+    }
+
+    private void upload(List<Part> parts) throws IOException {
         List<Part> toMake = new ArrayList<>();
         for (Part part : parts) {
-            if (tools.archived().has(part) || tools.files().uploadCached(part, shards)) {
+            if (tools.files().uploadCached(part, shards)) {
                 uploaded.add(part);
             } else {
                 toMake.add(part);
@@ -196,6 +218,7 @@ final class SealingJob {
                     .filter(part -> !sizes.containsKey(part.index()))
                     .forEach(missing::add);
             if (sizes.size() == planned.run().partCount()) {
+                secure(planned.run());
                 complete.put(
                         planned,
                         planned.withBytes(sizes.values().stream()

@@ -7,7 +7,7 @@ import tipfleet.storage.run.SegmentCutter;
 
 /** The files of the settled blocks that are not sealed yet. */
 public interface WindowBlocks extends SegmentCutter.Blocks {
-    /** Returns only when the archive has the block. */
+    /** Returns only when the archive's copy has been read back and found sound, or has been replaced. */
     void archive(BlockInfo block) throws IOException;
 
     /** Uploads the bundles of a segment's {@code ethereum} members. */

@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.archive.Deadline;
+import java.util.concurrent.atomic.AtomicReference;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
@@ -40,6 +42,7 @@ final class ArchivedBlockBytes implements ByteSource {
         private final ArchivedBlocks archive;
         private final LongAdder count;
         private final ArchiveTurns turns;
+        private final AtomicReference<@Nullable BlockInfo> suspect = new AtomicReference<>();
 
         /** Entries expire, since the archive may have given damaged bytes that a scrub then mends. */
         private final Cache<Range, byte[]> recent = Caffeine.newBuilder()
@@ -56,6 +59,15 @@ final class ArchivedBlockBytes implements ByteSource {
 
         ArchivedBlockBytes of(BlockInfo block) {
             return new ArchivedBlockBytes(block, this);
+        }
+
+        void suspect(BlockInfo block) {
+            suspect.set(block);
+        }
+
+        @Nullable
+        BlockInfo takeSuspect() {
+            return suspect.getAndSet(null);
         }
 
         private CompletableFuture<byte[]> start(BlockInfo block, long position, int length) {
@@ -77,8 +89,17 @@ final class ArchivedBlockBytes implements ByteSource {
         private byte[] read(BlockInfo block, long position, int length, Duration timeout) throws IOException {
             count.increment();
             byte[] bytes = new byte[length];
-            archive.source(block, timeout).read(position, bytes);
-            return bytes;
+            Deadline deadline = Deadline.after(timeout.dividedBy(2));
+            try {
+                archive.source(block, timeout).read(position, bytes);
+                return bytes;
+            } catch (IOException e) {
+                // A read that only ran out of time says that the archive is busy, and a check would add to that.
+                if (System.nanoTime() - deadline.nanos() < 0) {
+                    suspect(block);
+                }
+                throw e;
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.blockfile.DamagedFileException;
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -125,14 +127,23 @@ final class BlockCache implements SealedBlocks {
 
     @Override
     public CopyHealth checkArchived(BlockInfo block) throws IOException {
-        if (staging.isSoundInArchive(block)) {
+        if (uploader.isSoundInArchive(block)) {
             return CopyHealth.SOUND;
         }
-        if (!files.isLocal(block)) {
+        if (!files.isLocal(block) || !files.exists(block)) {
             return CopyHealth.LOST;
         }
-        uploader.replace(block);
-        return CopyHealth.MENDED;
+        try {
+            uploader.replace(block);
+            return CopyHealth.MENDED;
+        } catch (DamagedFileException | NoSuchFileException e) {
+            return CopyHealth.LOST;
+        }
+    }
+
+    @Override
+    public @Nullable BlockInfo takeSuspect() {
+        return files.takeSuspect();
     }
 
     @Override

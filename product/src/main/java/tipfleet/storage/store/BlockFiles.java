@@ -36,7 +36,7 @@ final class BlockFiles implements AutoCloseable {
     private final BlockBytes open;
     private final Indexes indexes;
     private final SealedFile sealed;
-    private final Function<BlockInfo, ArchivedBlockBytes> archived;
+    private final ArchivedBlockBytes.Reads archived;
     private final Runnable onDamage;
     private final Map<Hash, BlockInfo> damaged = new ConcurrentHashMap<>();
 
@@ -44,7 +44,7 @@ final class BlockFiles implements AutoCloseable {
             StoreFolder folder,
             StoreSettings settings,
             SealedFile sealed,
-            Function<BlockInfo, ArchivedBlockBytes> archived,
+            ArchivedBlockBytes.Reads archived,
             Runnable onDamage) {
         this.folder = folder;
         this.open = new BlockBytes(folder, settings);
@@ -64,13 +64,13 @@ final class BlockFiles implements AutoCloseable {
             @Override
             public void read(long position, byte[] into) throws IOException {
                 try {
-                    (isLocal(block) ? local : archived.apply(block)).read(position, into);
+                    (isLocal(block) ? local : archived.of(block)).read(position, into);
                 } catch (NoSuchFileException e) {
                     if (block.height() > sealed.get().catalog().topHeight()) {
                         throw e;
                     }
                     noteFailure(block, e);
-                    archived.apply(block).read(position, into);
+                    archived.of(block).read(position, into);
                 }
             }
 
@@ -87,13 +87,13 @@ final class BlockFiles implements AutoCloseable {
             readAhead(block, position, USUAL_TRANSACTION_BYTES);
             return reader(block);
         }
-        ArchivedBlockBytes bytes = archived.apply(block);
+        ArchivedBlockBytes bytes = archived.of(block);
         bytes.prefetch(position);
         return new BlockFile(block, bytes);
     }
 
     BlockFile archiveReader(BlockInfo block) {
-        return new BlockFile(block, archived.apply(block));
+        return new BlockFile(block, archived.of(block));
     }
 
     BlockFile localReader(BlockInfo block) {
@@ -108,6 +108,16 @@ final class BlockFiles implements AutoCloseable {
 
     boolean isLocal(BlockInfo block) {
         return isStored(block) && (damaged.isEmpty() || !isDamaged(block.hash()));
+    }
+
+    /** An abandoned block has no file here once it is sealed, even at a height that is cached. */
+    boolean exists(BlockInfo block) {
+        return Files.exists(folder.block(block.hash()));
+    }
+
+    @Nullable
+    BlockInfo takeSuspect() {
+        return archived.takeSuspect();
     }
 
     void readAhead(BlockInfo block, long position, long length) {
@@ -208,6 +218,9 @@ final class BlockFiles implements AutoCloseable {
 
     /** Records a failed read, and returns what a query should throw. */
     RuntimeException failed(BlockInfo block, IOException cause) {
+        if (cause instanceof DamagedFileException && !(isLocal(block) && exists(block))) {
+            archived.suspect(block);
+        }
         if (!isLocal(block)) {
             return new HistoryUnavailableException("cannot read block " + block + ": " + cause, cause);
         }

@@ -72,7 +72,7 @@ public final class BlockStore implements AutoCloseable {
                 folder,
                 settings,
                 sealedFile,
-                new ArchivedBlockBytes.Reads(archived, counters.archiveReads, readTurns)::of,
+                new ArchivedBlockBytes.Reads(archived, counters.archiveReads, readTurns),
                 onDamage));
         staging = new Staging(folder, budget, archived, counters);
         retired = new RetiredBlocks(folder, archived);

@@ -24,7 +24,7 @@ import tipfleet.storage.run.SegmentCutter;
 
 /**
  * Sees to it that every served block reaches the archive. The feed uploads each as a rule, so two replicas merely look, a
- * few seconds later. A segment is not sealed until all its final blocks have been seen there once more.
+ * few seconds later. A segment is not sealed until all its final blocks have been read back from there.
  */
 final class BlockUploader implements WindowBlocks {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -76,7 +76,9 @@ final class BlockUploader implements WindowBlocks {
             }
         }
         confirmed.addAll(Parallel.map(due, CHECKS_AT_ONCE, block -> {
-            archive(block);
+            if (!archive.has(block, TIMEOUT)) {
+                replace(block);
+            }
             return block;
         }));
         return retired.archiveOne() || !due.isEmpty() ? TaskStep.WORKED : TaskStep.IDLE;
@@ -84,9 +86,14 @@ final class BlockUploader implements WindowBlocks {
 
     @Override
     public void archive(BlockInfo block) throws IOException {
-        if (!archive.has(block, TIMEOUT)) {
+        if (!isSoundInArchive(block)) {
             replace(block);
         }
+    }
+
+    /** Throws if the archive is away. */
+    boolean isSoundInArchive(BlockInfo block) throws IOException {
+        return archive.isSound(block, TIMEOUT);
     }
 
     @Override

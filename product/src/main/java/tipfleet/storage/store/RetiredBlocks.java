@@ -20,7 +20,7 @@ import tipfleet.storage.history.DiskBudget;
 
 /**
  * Served blocks that the store no longer needs, but that the archive may lack: abandoned ones, and those that a restored
- * coordinator has forgotten. Each file waits in {@code kept/} until the archive is seen to have it.
+ * coordinator has forgotten. Each file waits in {@code kept/} until the archive's copy of that very file has been read back.
  */
 final class RetiredBlocks {
     private static final Logger LOG = LoggerFactory.getLogger(RetiredBlocks.class);
@@ -48,10 +48,14 @@ final class RetiredBlocks {
     /** Durably gives a stored block's file a second name, so that the first may be deleted. */
     synchronized void keep(Hash block) throws IOException {
         if (!sizes.containsKey(block) && Files.exists(folder.block(block))) {
+            DurableFiles.createDirectories(folder.kept());
             Files.deleteIfExists(folder.kept(block));
             try {
                 Files.createLink(folder.kept(block), folder.block(block));
             } catch (NoSuchFileException e) {
+                if (Files.exists(folder.block(block))) {
+                    throw e;
+                }
                 // It has just been evicted, which only happens to a block that the archive has.
                 return;
             }
@@ -68,15 +72,14 @@ final class RetiredBlocks {
         }
         Path file = folder.kept(hash);
         try {
-            if (archive.versions(hash, TIMEOUT).isEmpty()) {
-                BlockInfo block =
-                        BlockFile.describe(file, hash, ChunkDigests.of(file).root());
+            BlockInfo block = BlockFile.describe(file, hash, ChunkDigests.of(file).root());
+            if (!archive.isSound(block, TIMEOUT)) {
                 // Its registered digest is not known any more, so its own checksums must vouch for it.
                 var _ = BlockFile.decode(file, block);
-                archive.upload(block, file, TIMEOUT);
+                archive.replace(block, file, TIMEOUT);
             }
         } catch (DamagedFileException | NoSuchFileException e) {
-            LOG.warn("this replica's copy of block {} is damaged, and the archive lacks it: {}", hash, e.toString());
+            LOG.warn("this replica's copy of block {} is damaged, so it cannot be archived: {}", hash, e.toString());
         }
         synchronized (this) {
             Files.deleteIfExists(file);

@@ -66,18 +66,6 @@ final class Staging {
         }
     }
 
-    /** Throws if the archive does not answer. */
-    boolean isSoundInArchive(BlockInfo block) throws IOException {
-        try (Download _ = download(block)) {
-            return true;
-        } catch (ArchiveAwayException e) {
-            if (e.getCause() instanceof DamagedFileException || !archive.has(block, DOWNLOAD_TIMEOUT)) {
-                return false;
-            }
-            throw e;
-        }
-    }
-
     Download download(BlockInfo block) throws IOException {
         Download download = new Download(
                 folder.staging().resolve("block-" + downloads.incrementAndGet()),

@@ -1,5 +1,8 @@
 package tipfleet.storage.archive;
 
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,12 +23,14 @@ public final class FakeObjectStore implements ObjectStore {
 
     private final NavigableMap<String, Entry> objects = new ConcurrentSkipListMap<>();
     private final List<Runnable> heldWrites = new ArrayList<>();
+    private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
     private final AtomicLong reads = new AtomicLong();
     private final AtomicLong writes = new AtomicLong();
     private volatile Duration delay = Duration.ZERO;
     private volatile boolean away;
     private volatile boolean full;
     private volatile boolean damaging;
+    private volatile Predicate<String> damagedOnArrival = _ -> false;
     private boolean holding;
 
     /** Every call fails at once. */
@@ -50,6 +55,22 @@ public final class FakeObjectStore implements ObjectStore {
     /** Every read but the marker's has one bit flipped. */
     public void setDamaging(boolean damaging) {
         this.damaging = damaging;
+    }
+
+    /** Flips one bit of an object at rest. */
+    public void flipBit(String key) {
+        byte[] content = objects.get(key).content;
+        content[content.length / 2] ^= 1;
+    }
+
+    /** Each write of a key that passes the test succeeds, and then has a bit flipped. */
+    public void damageOnArrival(Predicate<String> key) {
+        damagedOnArrival = key;
+    }
+
+    /** Until it is written again, reads of the object fail, as on a store that checks its own bytes and has found damage. */
+    public void makeUnreadable(String key) {
+        unreadable.add(key);
     }
 
     /** Writes fail as if they had timed out, and take effect at {@link #releaseWrites}. */
@@ -114,6 +135,9 @@ public final class FakeObjectStore implements ObjectStore {
     @Override
     public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
         answer(timeout);
+        if (unreadable.contains(key)) {
+            throw new ArchiveAwayException("HTTP 503, SlowDownRead");
+        }
         boolean marker = key.equals(ArchiveKeys.MARKER);
         reads.addAndGet(marker ? 0 : 1);
         return Optional.ofNullable(objects.get(ArchiveKeys.checked(key))).map(entry -> {
@@ -178,6 +202,10 @@ public final class FakeObjectStore implements ObjectStore {
         }
         Runnable write = () -> {
             objects.merge(key, new Entry(content, Instant.now()), (old, fresh) -> replace ? fresh : old);
+            unreadable.remove(key);
+            if (damagedOnArrival.test(key)) {
+                flipBit(key);
+            }
             writes.addAndGet(key.equals(ArchiveKeys.MARKER) ? 0 : 1);
         };
         synchronized (this) {

@@ -1,5 +1,9 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.history.ArchiveTurns;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.archive.ArchivedBlocks;
+import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -270,9 +274,8 @@ class BlockStoreTest {
                 folder,
                 settings,
                 new SealedFile(folder.sealed()),
-                _ -> {
-                    throw new NotCoveredException();
-                },
+                new ArchivedBlockBytes.Reads(
+                        new ArchivedBlocks(new FakeObjectStore()), new LongAdder(), new ArchiveTurns(() -> false)),
                 () -> {});
     }
 

@@ -1,0 +1,39 @@
+package tipfleet.storage.archive;
+
+import java.io.IOException;
+import java.time.Duration;
+import tipfleet.storage.blockfile.DamagedFileException;
+
+/**
+ * Judges the archive's copy of an object by reading it.
+ *
+ * <p>Damage does not always arrive as wrong bytes. A store that checks its own bytes answers with an error, and so does a bad
+ * sector. That is told from an outage by the marker: an object that fails again and again while the marker answers is damaged.
+ */
+public final class ReadBack {
+    private static final int ATTEMPTS = 3;
+
+    /** Reads the whole object. It returns false if there is none, and throws {@link DamagedFileException} for wrong bytes. */
+    @FunctionalInterface
+    public interface Reading {
+        boolean run() throws IOException;
+    }
+
+    private ReadBack() {}
+
+    /** False if the object is missing, damaged or unreadable. Throws if the archive is away. */
+    public static boolean isSound(ObjectStore archive, Duration timeout, Reading reading) throws IOException {
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            try {
+                return reading.run();
+            } catch (DamagedFileException e) {
+                return false;
+            } catch (ArchiveAwayException e) {
+                if (archive.get(ArchiveKeys.MARKER, timeout).isEmpty()) {
+                    throw e;
+                }
+            }
+        }
+        return false;
+    }
+}

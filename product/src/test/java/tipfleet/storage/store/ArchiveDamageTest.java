@@ -1,0 +1,178 @@
+package tipfleet.storage.store;
+
+import java.util.concurrent.ConcurrentHashMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.HistoryUnavailableException;
+
+/** No good copy is deleted in favour of a damaged one in the archive, and a loss is reported. */
+class ArchiveDamageTest {
+    private static final String ID = "replica-0";
+    private static final long ROOMY = 1L << 32;
+
+    enum Damage {
+        FLIPPED_BIT,
+        CUT_SHORT,
+        UNREADABLE,
+        DELETED
+    }
+
+    @TempDir
+    Path folder;
+
+    private StoreFleet fleet;
+
+    @AfterEach
+    void close() {
+        fleet.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void blocksThatAreDamagedBeforeTheyAreSealedAreMendedFirst(Damage damage) throws IOException {
+        uploadWithoutSealing();
+        List<Block> served = List.of(fleet.chain.get(3), fleet.abandoned.getFirst());
+        for (Block block : served) {
+            inflict(damage, key(block));
+        }
+
+        fleet.skippedTasks.remove("seal");
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).usage().sealedHeight()).isGreaterThan(20);
+        for (Block block : served) {
+            assertThat(exported(block)).isEqualTo(block);
+        }
+    }
+
+    @Test
+    void anAbandonedTipIsKeptEvenIfTheFolderForThatIsGone() throws IOException {
+        uploadWithoutSealing();
+        Block abandoned = fleet.abandoned.getFirst();
+        inflict(Damage.DELETED, key(abandoned));
+        Files.delete(StoreFolder.in(fleet.data(ID)).kept());
+
+        fleet.skippedTasks.remove("seal");
+        fleet.rest();
+
+        assertThat(exported(abandoned)).isEqualTo(abandoned);
+    }
+
+    @Test
+    void aPartOfHeadersThatIsDamagedOnArrivalIsMendedBeforeACatalogNamesIt() throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, ROOMY);
+        fleet.skippedTasks.add("collect");
+        Set<String> damaged = ConcurrentHashMap.newKeySet();
+        fleet.bucket.damageOnArrival(key -> key.contains("/BLOCKS-") && damaged.add(key));
+        fleet.grow(20);
+        fleet.rest();
+        fleet.wipe(ID);
+        fleet.rest();
+
+        assertThat(damaged).isNotEmpty();
+        assertThat(fleet.refusals(ID)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theScrubMendsASealedBlockAndAPart(Damage damage) throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, ROOMY);
+        fleet.grow(5);
+        fleet.rest();
+        Block block = fleet.chain.getFirst();
+        inflict(damage, key(block));
+        inflict(
+                damage,
+                fleet.bucket.keys().stream()
+                        .filter(key -> key.contains("/BLOCKS-"))
+                        .findFirst()
+                        .orElseThrow());
+
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).counters().archiveMended.sum()).isEqualTo(2);
+        assertThat(exported(block)).isEqualTo(block);
+    }
+
+    @Test
+    void anOutageIsNotDamage() throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, SharedHistoryTest.BARE);
+        fleet.grow(20);
+        fleet.bucket.setAway(true);
+        assertThat(fleet.refusals(ID)).isPositive();
+        fleet.rest();
+        fleet.bucket.setAway(false);
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isZero();
+        assertThat(fleet.stores.get(ID).counters().archiveMended.sum()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aQueryThatMeetsALostBlockRaisesTheAlarmAtOnce(Damage damage) throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, SharedHistoryTest.BARE);
+        fleet.grow(30);
+        Block block = fleet.chain.stream()
+                .filter(each -> each.transactions().size() >= 40)
+                .findFirst()
+                .orElseThrow();
+        // The scrub rests for a while after a start, so only the query can lead to the block.
+        fleet.stop(ID);
+        fleet.start(ID);
+        inflict(damage, key(block));
+
+        try (Snapshot snapshot = fleet.stores.get(ID).pin(fleet.chain.getLast().hash())) {
+            assertThatThrownBy(Stores.waiting(() -> snapshot.transactions(block.header(), 0, 100))::run)
+                    .isInstanceOf(HistoryUnavailableException.class);
+        }
+        fleet.round();
+
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isOne();
+    }
+
+    /** Afterwards the replica has had its look at each block, and the scrub stays off. */
+    private void uploadWithoutSealing() throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, ROOMY);
+        fleet.skippedTasks.addAll(List.of("seal", "collect"));
+        fleet.grow(30);
+        fleet.rest();
+    }
+
+    private Block exported(Block block) throws IOException {
+        return BlockExport.from(null, fleet.archive).block(block.hash());
+    }
+
+    private void inflict(Damage damage, String key) throws IOException {
+        switch (damage) {
+            case FLIPPED_BIT -> fleet.bucket.flipBit(key);
+            case CUT_SHORT -> fleet.bucket.put(key, new byte[100], Archives.TIMEOUT);
+            case UNREADABLE -> fleet.bucket.makeUnreadable(key);
+            case DELETED -> fleet.bucket.delete(key, Archives.TIMEOUT);
+        }
+    }
+
+    private static String key(Block block) {
+        BlockInfo info = EncodedBlock.of(block).info();
+        return ArchiveKeys.block(info.hash(), info.digest());
+    }
+}
