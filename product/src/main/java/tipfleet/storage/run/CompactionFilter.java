@@ -16,9 +16,6 @@ public final class CompactionFilter {
     /** A transaction stays a pointer if its copies, one for each party, would take more than this. */
     static final int LARGEST_WHOLE_BYTES = 16 * 1024;
 
-    /** Too short to name enough parties to pass that limit. */
-    private static final int SHORT_BYTES = 512;
-
     /** Reads the transactions that pointers lead to. */
     @FunctionalInterface
     public interface Bodies {
@@ -41,7 +38,7 @@ public final class CompactionFilter {
             case BALANCES -> writeNewest(entry, out);
             case BLOCKS, TRANSACTIONS, STATES -> {
                 while (entry.next()) {
-                    out.add(entry, entry.valueLength, kind == RunKind.TRANSACTIONS ? body(entry, false) : null);
+                    out.add(entry, entry.valueLength, body(entry));
                 }
             }
         }
@@ -78,7 +75,7 @@ public final class CompactionFilter {
                 out.add(entry, 0, null);
                 blockEnded = true;
             } else if (recent) {
-                out.add(entry, entry.valueLength, body(entry, true));
+                out.add(entry, entry.valueLength, body(entry));
             } else {
                 out.add(entry, TransactionValue.POINTER_BYTES, null);
             }
@@ -87,15 +84,9 @@ public final class CompactionFilter {
         }
     }
 
-    private @Nullable ByteBuffer body(RunCursor pointer, boolean forEachParty) throws IOException {
-        if (bodies == null || pointer.valueLength > TransactionValue.POINTER_BYTES) {
-            return null;
-        }
-        EncodedTransaction transaction = bodies.read(pointer.height, pointer.intAt(pointer.valueAt));
-        ByteBuffer body = transaction.bytes();
-        long copies = forEachParty && body.remaining() > SHORT_BYTES
-                ? transaction.parties().size()
-                : 1;
-        return copies * body.remaining() <= LARGEST_WHOLE_BYTES ? body : null;
+    private @Nullable ByteBuffer body(RunCursor pointer) throws IOException {
+        return bodies == null || !pointer.lacksBody
+                ? null
+                : bodies.read(pointer.height, pointer.intAt(pointer.valueAt)).bytes();
     }
 }

@@ -29,6 +29,9 @@ public abstract class RunCursor {
     int valueAt;
     int valueLength;
 
+    /** Only in a cut: the value is a pointer to a transaction that is small enough to be kept whole. */
+    boolean lacksBody;
+
     RunCursor() {}
 
     abstract boolean next() throws IOException;

@@ -204,12 +204,13 @@ public final class SegmentCutter {
         private void add(@Nullable SortBuffer buffer, byte[] bytes, int keyAt, long copies) {
             SortBuffer.Bucket bucket = buffer == null ? null : buffer.bucket(bytes, keyAt);
             if (buffer != null && bucket != null) {
-                boolean withBody = whole
-                        && length < SortBuffer.LONGEST_VALUE_BYTES
-                        && copies * length <= CompactionFilter.LARGEST_WHOLE_BYTES
-                        && bucket.bytesAt(height) < slotBytes;
+                // Decided here, where the parties are counted anyway. Asking for each of them would cost their square.
+                boolean mayBeWhole = whole && copies * length <= CompactionFilter.LARGEST_WHOLE_BYTES;
+                boolean withBody =
+                        mayBeWhole && length < SortBuffer.LONGEST_VALUE_BYTES && bucket.bytesAt(height) < slotBytes;
                 int bodyBytes = withBody ? length : 0;
-                buffer.add(bucket, bytes, keyAt, height, index, TransactionValue.POINTER_BYTES + bodyBytes)
+                int valueBytes = TransactionValue.POINTER_BYTES + bodyBytes;
+                buffer.add(bucket, bytes, keyAt, height, index, valueBytes, mayBeWhole && !withBody)
                         .putInt(position)
                         .put(body, start, bodyBytes);
             }

@@ -27,6 +27,9 @@ final class SortBuffer implements AutoCloseable {
     /** After the key: the height above the run's first (2), the index (4) and the value's length (2). */
     private static final int FIELD_BYTES = 2 * Short.BYTES + Integer.BYTES;
 
+    /** The top bit of the value's length says {@link RunCursor#lacksBody}. */
+    private static final int LACKS_BODY = 0x8000;
+
     private final SortedRun run;
     private final Shards shards;
     private final @Nullable Bucket[] buckets = new Bucket[Shards.SLOTS];
@@ -64,6 +67,10 @@ final class SortBuffer implements AutoCloseable {
 
     /** Starts an entry in its key's bucket. The caller puts the value in the result. */
     ByteBuffer add(Bucket bucket, byte[] bytes, int keyAt, long height, int index, int valueLength) {
+        return add(bucket, bytes, keyAt, height, index, valueLength, false);
+    }
+
+    ByteBuffer add(Bucket bucket, byte[] bytes, int keyAt, long height, int index, int valueLength, boolean lacksBody) {
         ByteBuffer out = bucket.newest;
         if (out.remaining() < run.kind().keyBytes() + FIELD_BYTES + valueLength) {
             spill(bucket);
@@ -72,7 +79,7 @@ final class SortBuffer implements AutoCloseable {
         bucket.bytesAtHeight = bucket.bytesAt(height) + valueLength;
         bucket.newestHeight = height;
         out.put(bytes, keyAt, run.kind().keyBytes());
-        return out.putShort((short) (height - run.first())).putInt(index).putShort((short) valueLength);
+        return out.putShort((short) (height - run.first())).putInt(index).putShort((short) (valueLength | (lacksBody ? LACKS_BODY : 0)));
     }
 
     /** It is the same cursor each time, so that its arrays are used again. */
@@ -127,6 +134,7 @@ final class SortBuffer implements AutoCloseable {
             index = intAt(at + keyBytes + Short.BYTES);
             valueAt = at + keyBytes + FIELD_BYTES;
             valueLength = lengthBefore(valueAt);
+            lacksBody = (intAt(valueAt - Integer.BYTES) & LACKS_BODY) != 0;
             return true;
         }
 
@@ -184,7 +192,7 @@ final class SortBuffer implements AutoCloseable {
         }
 
         private int lengthBefore(int value) {
-            return (char) intAt(value - Integer.BYTES);
+            return intAt(value - Integer.BYTES) & (LACKS_BODY - 1);
         }
 
         private int place(int rank) {
