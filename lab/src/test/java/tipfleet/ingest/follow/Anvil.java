@@ -1,7 +1,5 @@
 package tipfleet.ingest.follow;
 
-import static org.awaitility.Awaitility.await;
-
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -81,9 +79,7 @@ final class Anvil implements AutoCloseable {
         url = URI.create("http://127.0.0.1:" + port);
         client = new NodeClient(url, 100);
         endpoint = new RpcEndpoint(url, 256 << 20);
-        senders = await().atMost(Child.PATIENCE)
-                .ignoreExceptions()
-                .until(() -> call("eth_accounts"), JsonNode::isArray)
+        senders = child.awaitReady(Child.PATIENCE, () -> call("eth_accounts"), JsonNode::isArray)
                 .valueStream()
                 .map(JsonNode::stringValue)
                 .toList();

@@ -1,11 +1,14 @@
 package tipfleet.lab.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 
 /** A process that a test starts, with its output in a file. Closing it kills it and its descendants. */
 public record Child(Process process, Path log) implements AutoCloseable {
@@ -19,6 +22,19 @@ public record Child(Process process, Path log) implements AutoCloseable {
 
     public String output() throws IOException {
         return Files.readString(log);
+    }
+
+    /** Asks until the answer is as wanted. If the process ends first, or takes too long, it is closed, and the failure has its output. */
+    public <T> T awaitReady(Duration patience, Callable<T> ask, Predicate<T> wanted) throws IOException {
+        try {
+            return await().atMost(patience)
+                    .failFast(() -> !process.isAlive())
+                    .ignoreExceptions()
+                    .until(ask, wanted);
+        } catch (RuntimeException e) {
+            close();
+            throw new IOException("the process did not get ready:\n" + output(), e);
+        }
     }
 
     /** Waits for the end, and returns the output. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.FleetFile;
@@ -53,8 +54,8 @@ final class UpFleet implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
-        await().atMost(Http.PATIENCE.multipliedBy(3)).until(() -> Files.exists(fleetFile) || !up.isAlive());
-        assertThat(up.isAlive()).as(Files.readString(output)).isTrue();
+        new Child(up, output)
+                .awaitReady(Http.PATIENCE.multipliedBy(3), () -> Files.exists(fleetFile), written -> written);
         file = Http.JSON.readTree(fleetFile);
         for (JsonNode node : file.path("nodes")) {
             processes.put(

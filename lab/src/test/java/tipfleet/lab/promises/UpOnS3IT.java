@@ -29,7 +29,7 @@ class UpOnS3IT {
                 Block first = ledger.first(0);
                 fleet.publishAndAwaitTip(first);
 
-                minio.close();
+                minio.kill();
                 Block last = fleet.publishBranch(ledger, first, 3);
                 assertThat(fleet.query("replica-0", "/v1/tip").text()).contains(last.hash());
                 fleet.awaitView(

@@ -1,6 +1,5 @@
 package tipfleet.storage.archive;
 
-import tipfleet.storage.blockfile.ChunkDigests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.blockfile.DamagedFileException;
 
 /**

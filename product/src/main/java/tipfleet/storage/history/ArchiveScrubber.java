@@ -1,11 +1,10 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.archive.ArchiveAwayException;
-import java.util.HashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunKind;

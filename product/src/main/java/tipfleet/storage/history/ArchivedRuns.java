@@ -1,6 +1,5 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.archive.ReadBack;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Checksum;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.Part;

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Checksum;
-import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartReader;

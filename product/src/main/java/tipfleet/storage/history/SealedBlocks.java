@@ -1,7 +1,7 @@
 package tipfleet.storage.history;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.run.SegmentCutter;
 

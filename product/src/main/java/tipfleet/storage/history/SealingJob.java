@@ -1,6 +1,5 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.run.SortedRun;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
 
 /**
  * One replica's share of getting planned runs sealed. Every replica has such a job for the same runs.

@@ -79,7 +79,8 @@ final class SortBuffer implements AutoCloseable {
         bucket.bytesAtHeight = bucket.bytesAt(height) + valueLength;
         bucket.newestHeight = height;
         out.put(bytes, keyAt, run.kind().keyBytes());
-        return out.putShort((short) (height - run.first())).putInt(index).putShort((short) (valueLength | (lacksBody ? LACKS_BODY : 0)));
+        return out.putShort((short) (height - run.first())).putInt(index).putShort((short)
+                (valueLength | (lacksBody ? LACKS_BODY : 0)));
     }
 
     /** It is the same cursor each time, so that its arrays are used again. */

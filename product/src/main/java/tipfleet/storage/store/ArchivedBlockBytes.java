@@ -1,17 +1,17 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.archive.Deadline;
-import java.util.concurrent.atomic.AtomicReference;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.history.ArchiveTurns;
 import tipfleet.storage.history.HistoryUnavailableException;

@@ -1,9 +1,8 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.blockfile.DamagedFileException;
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.CopyHealth;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.HistoryUnavailableException;

@@ -72,7 +72,8 @@ final class RetiredBlocks {
         }
         Path file = folder.kept(hash);
         try {
-            BlockInfo block = BlockFile.describe(file, hash, ChunkDigests.of(file).root());
+            BlockInfo block =
+                    BlockFile.describe(file, hash, ChunkDigests.of(file).root());
             if (!archive.isSound(block, TIMEOUT)) {
                 // Its registered digest is not known any more, so its own checksums must vouch for it.
                 var _ = BlockFile.decode(file, block);

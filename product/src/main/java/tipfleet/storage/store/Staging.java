@@ -13,7 +13,6 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
-import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.HistoryCounters;
 

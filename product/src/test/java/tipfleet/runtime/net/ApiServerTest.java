@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Resources;
+import tipfleet.testing.ReservedPort;
 
 /** HTTP as other programs speak it, and the client's connections. */
 class ApiServerTest {
@@ -26,7 +27,7 @@ class ApiServerTest {
     private final Network network = Network.loopback(credentials);
     private final CountDownLatch released = new CountDownLatch(1);
     private final ApiClient client = open.add(new ApiClient(credentials));
-    private final ApiServer server = start(0);
+    private final ApiServer server = start(open.add(new ReservedPort()).number());
 
     @AfterEach
     void stop() {

@@ -23,6 +23,7 @@ import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.testing.ReservedPort;
 
 class NetworkTest {
     sealed interface Note {}
@@ -57,7 +58,7 @@ class NetworkTest {
 
     @Test
     void aLinkCarriesRecordsAndComesBackAfterItsListenerDoes() throws Exception {
-        Listener first = listen(plain, 0);
+        Listener first = listen(plain, open.add(new ReservedPort()).number());
         dial(plain, first.endpoint());
         assertThat(echoed.poll(30, TimeUnit.SECONDS)).isEqualTo(NOTE);
 

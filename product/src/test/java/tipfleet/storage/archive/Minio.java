@@ -3,14 +3,13 @@ package tipfleet.storage.archive;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import tipfleet.testing.ReservedPort;
 
 /** A real S3 server on loopback, with one bucket. The variable MINIO names the program, if it is not where CI puts it. */
 public final class Minio implements AutoCloseable {
@@ -20,7 +19,7 @@ public final class Minio implements AutoCloseable {
     static final String PASSWORD = "only-for-tests";
 
     private final Path folder;
-    private final int port = freePort();
+    private final ReservedPort port = new ReservedPort();
     private Process process;
 
     /** It speaks HTTPS if the folder has {@code certificates/public.crt} and {@code private.key}. */
@@ -40,8 +39,8 @@ public final class Minio implements AutoCloseable {
     }
 
     public URI endpoint() {
-        return URI.create(
-                (Files.exists(folder.resolve("certificates/public.crt")) ? "https" : "http") + "://127.0.0.1:" + port);
+        return URI.create((Files.exists(folder.resolve("certificates/public.crt")) ? "https" : "http") + "://127.0.0.1:"
+                + port.number());
     }
 
     public ArchiveLocation location(String prefix) {
@@ -53,7 +52,7 @@ public final class Minio implements AutoCloseable {
                 Objects.requireNonNullElse(System.getenv("MINIO"), "/opt/minio/bin/minio"),
                 "server",
                 "--quiet",
-                "--address=127.0.0.1:" + port,
+                "--address=127.0.0.1:" + port.number(),
                 "--certs-dir=" + folder.resolve("certificates"),
                 folder.resolve("data").toString());
         builder.environment()
@@ -66,10 +65,22 @@ public final class Minio implements AutoCloseable {
                         "off",
                         "MINIO_UPDATE",
                         "off"));
-        process = builder.redirectErrorStream(true)
-                .redirectOutput(folder.resolve("minio.log").toFile())
-                .start();
-        await().atMost(Duration.ofSeconds(60)).ignoreExceptions().until(this::isReady);
+        Path log = folder.resolve("minio.log");
+        process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        try {
+            // When only one of its addresses is taken, it says so and lives on.
+            await().atMost(Duration.ofSeconds(60))
+                    .failFast(() -> !process.isAlive() || Files.readString(log).contains("already in use"))
+                    .until(this::isReady);
+        } catch (RuntimeException e) {
+            kill();
+            throw new IOException("MinIO did not start:\n" + Files.readString(log), e);
+        }
+    }
+
+    /** It can be started again, on the same port. */
+    public void kill() {
+        process.destroyForcibly().onExit().join();
     }
 
     /** Sends STOP or CONT. */
@@ -81,7 +92,8 @@ public final class Minio implements AutoCloseable {
 
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        kill();
+        port.close();
     }
 
     private boolean isReady() throws IOException, InterruptedException {
@@ -90,11 +102,5 @@ public final class Minio implements AutoCloseable {
                         .start()
                         .waitFor()
                 == 0;
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

@@ -70,7 +70,7 @@ class S3StoreTest extends ObjectStoreContract {
     void deadServerIsAwayAndKeepsWhatItConfirmed() throws IOException {
         try (ObjectStore direct = minio.location("restart").open()) {
             direct.put("key", DIGITS, TIMEOUT);
-            minio.close();
+            minio.kill();
             try {
                 assertAway(() -> direct.get("key", TIMEOUT), "refused");
                 assertAway(() -> direct.stat("absent", TIMEOUT), "refused");

@@ -16,13 +16,13 @@ import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.blockfile.RandomBlocks;
 
 class SegmentCutterTest {
     private static final Shards SHARDS = Shards.ofFleet("test");

@@ -1,16 +1,14 @@
 package tipfleet.storage.store;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +19,6 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.history.ArchivedCatalogs;
 import tipfleet.storage.history.HistoryUnavailableException;
 
 /** No good copy is deleted in favour of a damaged one in the archive, and a loss is reported. */

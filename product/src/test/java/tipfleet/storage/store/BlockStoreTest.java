@@ -1,9 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.history.ArchiveTurns;
-import tipfleet.storage.archive.FakeObjectStore;
-import tipfleet.storage.archive.ArchivedBlocks;
-import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -29,15 +26,17 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
+import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.history.ArchiveTurns;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.history.HistoryTiming;
-import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunPolicy;
 
