@@ -1,5 +1,13 @@
 package tipfleet.cli;
 
+import tipfleet.coordinator.node.ArchiveRecords;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.serving.replica.ChainFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Tip;
+
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -29,6 +37,8 @@ import tipfleet.storage.store.BlockExport;
         description = "Print a stored block as it was published, even one that the ledger has abandoned. The fleet may"
                 + " be running or stopped.")
 final class ExportCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(ExportCommand.class);
+
     @Option(names = "--dir", paramLabel = "DIR", description = "A fleet's folder, or one replica's data folder.")
     private @Nullable Path directory;
 
@@ -50,19 +60,48 @@ final class ExportCommand implements Callable<Integer> {
             throw new SetupException("give --dir, --archive or both");
         }
         try (ObjectStore objects = location.map(ArchiveLocation::open).orElse(null)) {
-            print(BlockExport.from(directory, objects));
+            Chain known = newestChain(objects);
+            print(BlockExport.from(directory, objects, known), known.tip());
         }
         return 0;
     }
 
-    private void print(BlockExport blocks) throws IOException {
+    private void print(BlockExport blocks, @Nullable Tip tip) throws IOException {
         // System.out would swallow a failed write, and an export cut short by a full disk would look complete.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-        for (Hash each : chain ? blocks.chain(hash) : List.of(hash)) {
-            BlockJson.write(blocks.block(each), out);
-            out.write('\n');
-            out.flush();
+        if (!chain) {
+            print(blocks.block(hash), 0, out);
+            return;
         }
+        long stateFrom = tip == null ? 0 : tip.finality().stateFrom();
+        for (BlockExport.Wanted each : blocks.chain(hash)) {
+            print(blocks.block(each), stateFrom, out);
+            stateFrom = 0;
+        }
+    }
+
+    private static void print(Block block, long stateFrom, OutputStream out) throws IOException {
+        BlockJson.write(block, stateFrom, out);
+        out.write('\n');
+        out.flush();
+    }
+
+    /** That of the archive's newest record, or failing that the newest in a replica's folder. */
+    private Chain newestChain(@Nullable ObjectStore objects) throws IOException {
+        try {
+            Chain recorded = objects == null ? null : ArchiveRecords.newestChain(objects);
+            if (recorded != null) {
+                return recorded;
+            }
+        } catch (IOException e) {
+            LOG.warn("going on without the archive's record of the tip: {}", e.getMessage());
+        }
+        Chain newest = Chain.EMPTY;
+        for (Path data : BlockExport.replicaFolders(directory)) {
+            Chain stored = ChainFile.storedIn(data);
+            newest = stored.version() > newest.version() ? stored : newest;
+        }
+        return newest;
     }
 
     /** The archive that a local fleet's nodes were given, or else the one in its folder. */

@@ -30,7 +30,7 @@ final class PublishCommand implements Callable<Integer> {
     private static final Duration BRANCH_ENDING_PAUSE = Duration.ofSeconds(3);
 
     private sealed interface Input {
-        record Next(Block block) implements Input {}
+        record Next(BlockJson.Exported block) implements Input {}
 
         record End() implements Input {}
 
@@ -82,8 +82,8 @@ final class PublishCommand implements Callable<Integer> {
             for (int blocks = 0; ; ) {
                 switch (inputs.poll(pauseNanos, TimeUnit.NANOSECONDS)) {
                     case null -> publisher.finishBranch();
-                    case Input.Next(Block block) -> {
-                        publisher.publish(block);
+                    case Input.Next(BlockJson.Exported(Block block, long stateFrom)) -> {
+                        publisher.publish(block, stateFrom);
                         blocks++;
                     }
                     case Input.Broken(Exception cause) ->

@@ -33,6 +33,11 @@ public final class StreamPublisher {
     }
 
     public void publish(Block block) throws IOException, InterruptedException {
+        publish(block, 0);
+    }
+
+    /** @param stateFrom the mark of that name, for a block that begins the ledger; or 0 */
+    public void publish(Block block, long stateFrom) throws IOException, InterruptedException {
         // JSON, since the binary form has a lower size limit.
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         BlockJson.write(block, json);
@@ -44,7 +49,7 @@ public final class StreamPublisher {
         }
         finishBranch();
         BlockHeader head = client.ledger().head();
-        Placement last = new Placement(stageOnly, head == null ? null : head.hash(), Finality.NONE);
+        Placement last = new Placement(stageOnly, head == null ? null : head.hash(), new Finality(null, null, stateFrom));
         held = new Held(block.header(), piece(lastJson), new BranchPoster(last));
         if (stageOnly || head == null || head.hash().equals(block.parent())) {
             finishBranch();

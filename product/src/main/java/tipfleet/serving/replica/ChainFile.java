@@ -17,7 +17,7 @@ import tipfleet.storage.store.BlockStore;
  * The newest chain that this replica has heard. It may seed the coordinator's next generation.
  * It is written in the background, while the newest block is being fetched. A damaged file counts as none.
  */
-final class ChainFile implements AutoCloseable {
+public final class ChainFile implements AutoCloseable {
     static final String NAME = "chain";
 
     private static final String FORMAT = "tipfleet chain, version 2";
@@ -39,6 +39,11 @@ final class ChainFile implements AutoCloseable {
         this.onStored = onStored;
         stored = read(path);
         writer = new BackgroundWriter<>("chain-file", this::write);
+    }
+
+    /** The chain in a replica's data folder; the empty one if it has none. */
+    public static Chain storedIn(Path data) throws IOException {
+        return read(data.resolve(NAME)).chain();
     }
 
     static StampedChain read(Path path) throws IOException {

@@ -32,7 +32,7 @@ public final class FolderUpgrade {
     /** Call it once the replica has started. It does nothing unless the folder is of 0.4.0. */
     public static void start(FleetIdentity identity, Path data, Archive archive, Records records) throws IOException {
         if (identity.isUpgrading()) {
-            Chain own = ChainFile.read(data.resolve(ChainFile.NAME)).chain();
+            Chain own = ChainFile.storedIn(data);
             identity.findInBackground(Duration.ZERO, () -> provenFleet(own, archive, records));
         }
     }

@@ -24,6 +24,7 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Reads and writes one block as JSON, streaming. Neither direction closes its stream. */
 public final class BlockJson {
+    static final String STATE_FROM = "stateFrom";
     static final int MAX_DEPTH = 32;
     static final int MAX_MEMBERS = 1024;
     static final int MAX_NAME_LENGTH = 256;
@@ -53,15 +54,22 @@ public final class BlockJson {
         return only(in, BlockReader::read);
     }
 
+    /**
+     * A block in a stream of them.
+     *
+     * @param stateFrom the mark to post it with, which the first block of an exported chain carries; 0 for none
+     */
+    public record Exported(Block block, long stateFrom) {}
+
     /** Takes blocks as they are read. */
     public interface BlockConsumer {
-        void accept(Block block) throws IOException, InterruptedException;
+        void accept(Exported block) throws IOException, InterruptedException;
     }
 
     /** Reads any number of blocks that follow each other, such as one to a line, holding one at a time. */
     public static void readEach(InputStream in, BlockConsumer consumer) throws IOException, InterruptedException {
         try (JsonValues values = new JsonValues(in)) {
-            for (Block block = values.next(BlockReader::read); block != null; block = values.next(BlockReader::read)) {
+            for (Exported block = values.next(BlockReader::readExported); block != null; block = values.next(BlockReader::readExported)) {
                 consumer.accept(block);
             }
         }
@@ -96,12 +104,20 @@ public final class BlockJson {
 
     /** Writes the block on one line, in the form that {@link #read} takes. */
     public static void write(Block block, OutputStream out) throws IOException {
+        write(block, 0, out);
+    }
+
+    /** The same, with the mark of an {@link Exported} block. */
+    public static void write(Block block, long stateFrom, OutputStream out) throws IOException {
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
             json.writeStartObject();
             json.writeNumberProperty("height", block.height());
             json.writeStringProperty("hash", block.hash().toString());
             json.writeStringProperty("parent", block.parent().toString());
             json.writeNumberProperty("time", block.time());
+            if (stateFrom != 0) {
+                json.writeNumberProperty(STATE_FROM, stateFrom);
+            }
             json.writeArrayPropertyStart("transactions");
             block.transactions().forEach(transaction -> write(transaction, json));
             json.writeEndArray();

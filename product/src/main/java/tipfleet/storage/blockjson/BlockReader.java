@@ -37,12 +37,23 @@ final class BlockReader {
 
     private final JsonParser json;
 
-    private BlockReader(JsonParser json) {
+    /** False for the body of a post, whose marks are parameters. */
+    private final boolean exported;
+
+    private long stateFrom;
+
+    private BlockReader(JsonParser json, boolean exported) {
+        this.exported = exported;
         this.json = json;
     }
 
     static Block read(JsonParser json) {
-        return new BlockReader(json).block();
+        return new BlockReader(json, false).block();
+    }
+
+    static BlockJson.Exported readExported(JsonParser json) {
+        BlockReader reader = new BlockReader(json, true);
+        return new BlockJson.Exported(reader.block(), reader.stateFrom);
     }
 
     private Block block() {
@@ -63,6 +74,7 @@ final class BlockReader {
                 case "transactions" -> transactions = list(this::transaction);
                 case "accounts" -> accounts = list(this::account);
                 case "ethereum" -> ethereum = ethereum();
+                case String other when exported && other.equals(BlockJson.STATE_FROM) -> stateFrom = wholeNumber();
                 default -> json.skipChildren();
             }
         }

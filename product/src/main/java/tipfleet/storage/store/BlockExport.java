@@ -1,163 +1,187 @@
 package tipfleet.storage.store;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Settled;
-import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.ledger.Hash;
-import tipfleet.runtime.os.SetupException;
-import tipfleet.storage.archive.ArchivedBlocks;
-import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
+import java.util.ArrayList;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.chain.BlockInfo;
+import java.nio.ByteBuffer;
+import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.storage.blockfile.ChunkDigests;
+import java.nio.file.Files;
+import tipfleet.protocol.ledger.Hash;
+import java.io.IOException;
+import java.util.List;
+import tipfleet.storage.history.LogGapException;
+import tipfleet.protocol.chain.LogPage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.archive.ObjectStore;
+import java.util.Objects;
+import java.nio.file.Path;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.runtime.os.SetupException;
+import java.util.stream.Stream;
 
 /**
  * Reads published blocks back from replicas' folders and from the archive. It takes no lock and changes nothing, so the
- * fleet may be running or stopped. Each block comes from the first place that has an undamaged copy.
+ * fleet may be running or stopped. A hash may have several files, so each block comes from the first place that has the one
+ * which the settled log names.
  */
 public final class BlockExport {
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Logger LOG = LoggerFactory.getLogger(BlockExport.class);
 
-    private final List<StoreFolder> stores;
-    private final @Nullable ObjectStore archive;
+    /** A block to export. Its digest is null if the fleet does not remember having served it. */
+    public record Wanted(Hash hash, @Nullable Hash digest) {}
 
-    private BlockExport(List<StoreFolder> stores, @Nullable ObjectStore archive) {
-        this.stores = stores;
-        this.archive = archive;
+    private final BlockCopies copies;
+    private final Chain known;
+    private @Nullable ArchivedLog log;
+
+    private BlockExport(BlockCopies copies, Chain known) {
+        this.copies = copies;
+        this.known = known;
+        log = copies.archive() == null ? null : new ArchivedLog(copies.archive(), known);
     }
 
-    /** Reads from a copy of a block, whose digest is not known to be right. */
-    @FunctionalInterface
-    private interface Reader<T> {
-        T read(ByteSource file, long sizeBytes) throws IOException;
+    /** For a caller that has no chain. */
+    public static BlockExport from(@Nullable Path directory, @Nullable ObjectStore archive) throws IOException {
+        return from(directory, archive, Chain.EMPTY);
     }
 
     /**
      * Opens one replica's data folder or a fleet's folder that holds several, an archive, or both.
      *
+     * @param known the fleet's newest chain
      * @throws SetupException if neither has anything to read
      */
-    public static BlockExport from(@Nullable Path directory, @Nullable ObjectStore archive) throws IOException {
-        List<Path> candidates = new ArrayList<>();
-        if (directory != null) {
-            if (!Files.isDirectory(directory)) {
-                throw new SetupException(directory + " is not a folder");
-            }
-            candidates.add(directory);
-            candidates.addAll(StoreFolder.list(directory));
-        }
-        List<StoreFolder> stores = candidates.stream()
-                .map(StoreFolder::in)
-                .filter(store -> Files.isDirectory(store.root()))
-                .toList();
+    public static BlockExport from(@Nullable Path directory, @Nullable ObjectStore archive, Chain known)
+            throws IOException {
+        List<StoreFolder> stores =
+                replicaFolders(directory).stream().map(StoreFolder::in).toList();
         if (stores.isEmpty() && archive == null) {
             throw new SetupException(directory + " is neither a fleet's folder nor a replica's data folder");
         }
-        return new BlockExport(stores, archive);
+        return new BlockExport(new BlockCopies(stores, archive), known);
     }
 
-    /** The file's own checksums vouch for it, since they are bound to the block's hash. */
+    /** That folder if it is a replica's, and those in it that are. */
+    public static List<Path> replicaFolders(@Nullable Path directory) throws IOException {
+        if (directory == null) {
+            return List.of();
+        } else if (!Files.isDirectory(directory)) {
+            throw new SetupException(directory + " is not a folder");
+        }
+        return Stream.concat(Stream.of(directory), StoreFolder.list(directory).stream())
+                .filter(data -> Files.isDirectory(StoreFolder.in(data).root()))
+                .toList();
+    }
+
     public Block block(Hash hash) throws IOException {
-        Block block = find(hash, (file, size) -> {
+        return block(wanted(hash, entry(hash)));
+    }
+
+    /** Without a digest, the file's own checksums vouch for it, since they are bound to the block's hash. */
+    public Block block(Wanted wanted) throws IOException {
+        Hash hash = wanted.hash();
+        return copies.read(hash, wanted.digest(), (file, size) -> {
             byte[] whole = new byte[Math.toIntExact(size)];
             file.read(0, whole);
             ByteSource copy = (position, into) -> ByteBuffer.wrap(whole).get((int) position, into);
-            return new BlockFile(new BlockInfo(BlockFile.header(copy, size, hash), size, hash), copy).decode();
+            Block block = new BlockFile(new BlockInfo(BlockFile.header(copy, size, hash), size, hash), copy).decode();
+            if (wanted.digest() != null
+                    && !ChunkDigests.of(ByteBuffer.wrap(whole)).root().equals(wanted.digest())) {
+                throw new IOException("it is not the content that was served");
+            }
+            return block;
         });
-        if (block == null) {
-            throw absent(hash);
-        }
-        return block;
     }
 
-    /** The hashes from the ledger's first block up to this one. */
-    public List<Hash> chain(Hash last) throws IOException {
+    /** The blocks from the ledger's first up to this one. It throws unless each has a copy. */
+    public List<Wanted> chain(Hash last) throws IOException {
         Hash origin = origin();
-        List<Hash> chain = new ArrayList<>();
-        Hash next = last;
+        List<Wanted> above = new ArrayList<>();
         BlockHeader child = null;
-        while (!next.equals(origin)) {
-            BlockHeader header = header(next);
-            if (header == null || (child != null && header.height() != child.height() - 1)) {
-                break;
+        for (Hash next = last; child == null || !next.equals(origin); next = child.parent()) {
+            Settled entry = entry(next);
+            List<Wanted> settled = entry == null || entry.abandoned() ? null : finalBlocksThrough(entry);
+            if (settled != null) {
+                settled.addAll(above.reversed());
+                return settled;
+            }
+            above.add(wanted(next, entry));
+            BlockHeader header = header(above.getLast());
+            if (child != null && header.height() != child.height() - 1) {
+                throw new IOException("block " + header + " is not the parent of " + child);
             }
             child = header;
-            chain.add(next);
-            next = header.parent();
         }
-        if (chain.isEmpty() || (origin != null && !origin.equals(next))) {
-            throw absent(next);
-        }
-        return chain.reversed();
+        return above.reversed();
     }
 
-    private @Nullable BlockHeader header(Hash hash) throws IOException {
-        return find(hash, (file, size) -> BlockFile.header(file, size, hash));
+    /** Null if the log has a gap, as that of an earlier release may. The blocks' parents must do then. */
+    private @Nullable List<Wanted> finalBlocksThrough(Settled last) throws IOException {
+        List<Wanted> blocks = new ArrayList<>();
+        try {
+            Objects.requireNonNull(log).forEach(0, last.sequence() + 1, entry -> {
+                if (!entry.abandoned()) {
+                    blocks.add(wanted(entry.block().hash(), entry));
+                    header(blocks.getLast());
+                }
+            });
+            return blocks;
+        } catch (LogGapException e) {
+            goOnWithoutLog(e);
+            return null;
+        }
     }
 
-    /** The parent of the first block, once that has settled. */
+    private @Nullable Settled entry(Hash hash) throws IOException {
+        try {
+            return log == null || known.find(hash) != null ? null : log.find(hash);
+        } catch (IOException e) {
+            goOnWithoutLog(e);
+            return null;
+        }
+    }
+
+    private void goOnWithoutLog(IOException reason) {
+        LOG.warn("looking for older blocks by their hashes alone: {}", reason.getMessage());
+        log = null;
+    }
+
+    private Wanted wanted(Hash hash, @Nullable Settled entry) {
+        BlockInfo block = entry == null ? known.known(hash) : entry.block();
+        return new Wanted(hash, block == null ? null : block.digest());
+    }
+
+    private BlockHeader header(Wanted block) throws IOException {
+        return copies.read(block.hash(), block.digest(), (file, size) -> BlockFile.header(file, size, block.hash()));
+    }
+
+    /** The parent of the first block. While that is unknown, a walk down the parents can end only in the log, or fail. */
     private @Nullable Hash origin() throws IOException {
-        for (StoreFolder store : stores) {
-            List<Settled> log = SettledLog.read(store.log());
-            BlockHeader first = !log.isEmpty() && log.getFirst().sequence() == 0
-                    ? log.getFirst().block().header()
+        if (known.root() != null && LogPage.firstRemembered(known) == 0) {
+            return known.settledCount() == 0
+                    ? known.root().hash()
+                    : known.recentSettled().getFirst().block().parent();
+        }
+        for (StoreFolder store : copies.stores()) {
+            List<Settled> entries = SettledLog.read(store.log());
+            BlockHeader first = !entries.isEmpty() && entries.getFirst().sequence() == 0
+                    ? entries.getFirst().block().header()
                     : new SealedFile(store.sealed()).get().catalog().first();
             if (first != null) {
                 return first.parent();
             }
         }
-        BlockHeader first =
-                archive == null ? null : new ArchivedCatalogs(archive).read().first();
+        BlockHeader first = copies.archive() == null
+                ? null
+                : new ArchivedCatalogs(copies.archive()).read().first();
         return first == null ? null : first.parent();
-    }
-
-    /** Null if no place has the block. Throws if some may, and no copy can be read. */
-    private <T> @Nullable T find(Hash hash, Reader<T> reader) throws IOException {
-        List<String> failures = new ArrayList<>();
-        for (Path path : stores.stream()
-                .flatMap(store -> Stream.of(store.block(hash), store.kept(hash)))
-                .toList()) {
-            try (FileChannel file = FileChannel.open(path)) {
-                return reader.read(ByteSource.of(file), file.size());
-            } catch (IOException e) {
-                if (!(e instanceof NoSuchFileException)) {
-                    failures.add(path + ": " + e);
-                }
-            }
-        }
-        ArchivedBlocks archived = archive == null ? null : new ArchivedBlocks(archive);
-        for (ArchivedBlocks.Version version :
-                archived == null ? List.<ArchivedBlocks.Version>of() : archived.versions(hash, TIMEOUT)) {
-            BlockInfo file = new BlockInfo(new BlockHeader(0, hash, hash, 0, 0), version.sizeBytes(), version.digest());
-            try {
-                return reader.read(Objects.requireNonNull(archived).source(file, TIMEOUT), version.sizeBytes());
-            } catch (IOException e) {
-                failures.add(archive + ": " + e);
-            }
-        }
-        if (failures.isEmpty()) {
-            return null;
-        }
-        throw new IOException("no copy of block " + hash + " can be read\n  " + String.join("\n  ", failures));
-    }
-
-    private IOException absent(Hash hash) {
-        return new IOException((archive == null
-                        ? "no --archive was given, and no replica's folder"
-                        : "neither a replica's folder nor the archive " + archive)
-                + " has block " + hash);
     }
 }

@@ -85,7 +85,7 @@ class BlockJsonTest {
         List<Long> heights = new ArrayList<>();
 
         assertThatThrownBy(
-                        () -> BlockJson.readEach(new ByteArrayInputStream(text), block -> heights.add(block.height())))
+                        () -> BlockJson.readEach(new ByteArrayInputStream(text), each -> heights.add(each.block().height())))
                 .hasMessage("height: missing");
         assertThat(heights).containsExactly(8L, 9L);
     }

@@ -1,5 +1,19 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.archive.ArchivedBlocks;
+
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Archives;
+import java.util.ArrayList;
+import tipfleet.storage.blockjson.BlockJson;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.storage.blockfile.EncodedBlock;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.protocol.chain.GrowingChain;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,13 +74,55 @@ class BlockExportTest {
     void aChainIsWholeOrRefused() throws IOException {
         Files.delete(file("replica-0", second));
         assertThat(BlockExport.from(fleet, null).chain(tip.hash()))
-                .containsExactly(first.hash(), second.hash(), tip.hash());
+.extracting(BlockExport.Wanted::hash).containsExactly(first.hash(), second.hash(), tip.hash());
         assertThat(BlockExport.from(fleet, null).chain(abandoned.hash()))
-                .containsExactly(first.hash(), abandoned.hash());
+.extracting(BlockExport.Wanted::hash)                .containsExactly(first.hash(), abandoned.hash());
 
         Files.delete(file("replica-1", second));
         assertThatThrownBy(() -> BlockExport.from(fleet, null).chain(tip.hash()))
                 .hasMessageEndingWith("has block " + second.hash());
+    }
+
+    @Test
+    void anArchiveWithNothingSealedGivesAWholeChainOrNamesTheMissingBlock() throws IOException {
+        Archive archive = archiveWith(second, tip);
+        for (Chain known : List.of(served(first, second, tip), Chain.EMPTY)) {
+            assertThatThrownBy(() -> BlockExport.from(null, archive, known).chain(tip.hash()))
+                    .hasMessageEndingWith("has block " + first.hash());
+        }
+
+        assertThat(BlockExport.from(null, archiveWith(first, second, tip), served(first, second, tip)).chain(tip.hash()))
+                .extracting(BlockExport.Wanted::hash)
+                .containsExactly(first.hash(), second.hash(), tip.hash());
+    }
+
+    @Test
+    void ofTwoFilesWithOneHashTheOneThatWasServedIsPrinted() throws IOException {
+        Block corrected = new Block(
+                second.height(), second.hash(), second.parent(), second.time(), second.transactions(), List.of(), second.ethereum());
+        Archive archive = archiveWith(first, second, corrected, tip);
+
+        for (Block block : List.of(second, corrected)) {
+            for (Chain known : List.of(served(first, block), served(first, block, tip))) {
+                BlockExport export = BlockExport.from(fleet, archive, known);
+                assertThat(export.block(block.hash())).isEqualTo(block);
+                assertThat(export.block(export.chain(block.hash()).getLast())).isEqualTo(block);
+            }
+        }
+        assertThatThrownBy(() -> BlockExport.from(null, archive).block(second.hash()))
+                .hasMessageContaining("different blocks");
+    }
+
+    @Test
+    void theMarkOfAnExportedChainIsReadBackAndIsNoPartOfTheBlock() throws Exception {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        BlockJson.write(first, 12, out);
+        BlockJson.write(second, out);
+        List<BlockJson.Exported> read = new ArrayList<>();
+
+        BlockJson.readEach(new ByteArrayInputStream(out.toByteArray()), read::add);
+
+        assertThat(read).containsExactly(new BlockJson.Exported(first, 12), new BlockJson.Exported(second, 0));
     }
 
     @Test
@@ -75,6 +131,27 @@ class BlockExportTest {
         assertThatThrownBy(() -> BlockExport.from(empty, null))
                 .isInstanceOf(SetupException.class)
                 .hasMessageContaining(empty.toString());
+    }
+
+    private Archive archiveWith(Block... blocks) throws IOException {
+        Archive archive = Archives.over(new FakeObjectStore());
+        for (Block block : blocks) {
+            EncodedBlock encoded = EncodedBlock.of(block);
+            encoded.writeTo(fleet.resolve("upload"));
+            new ArchivedBlocks(archive).upload(encoded.info(), fleet.resolve("upload"), Archives.TIMEOUT);
+            Files.delete(fleet.resolve("upload"));
+        }
+        return archive;
+    }
+
+    /** All but the last are settled. */
+    private static Chain served(Block... blocks) {
+        GrowingChain chain = new GrowingChain(1);
+        for (Block block : blocks) {
+            chain.offer(EncodedBlock.of(block).info());
+            chain.serve(EncodedBlock.of(block).info());
+        }
+        return chain.get();
     }
 
     private Path file(String replica, Block block) {
