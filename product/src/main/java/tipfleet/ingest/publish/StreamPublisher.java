@@ -36,7 +36,7 @@ public final class StreamPublisher {
         publish(block, 0);
     }
 
-    /** @param stateFrom the mark of that name, for a block that begins the ledger; or 0 */
+    /** Posts a block that begins the ledger with its {@code stateFrom} mark, unless that is 0. */
     public void publish(Block block, long stateFrom) throws IOException, InterruptedException {
         // JSON, since the binary form has a lower size limit.
         ByteArrayOutputStream json = new ByteArrayOutputStream();
@@ -49,7 +49,8 @@ public final class StreamPublisher {
         }
         finishBranch();
         BlockHeader head = client.ledger().head();
-        Placement last = new Placement(stageOnly, head == null ? null : head.hash(), new Finality(null, null, stateFrom));
+        Placement last =
+                new Placement(stageOnly, head == null ? null : head.hash(), new Finality(null, null, stateFrom));
         held = new Held(block.header(), piece(lastJson), new BranchPoster(last));
         if (stageOnly || head == null || head.hash().equals(block.parent())) {
             finishBranch();

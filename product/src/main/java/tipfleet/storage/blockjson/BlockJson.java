@@ -69,7 +69,9 @@ public final class BlockJson {
     /** Reads any number of blocks that follow each other, such as one to a line, holding one at a time. */
     public static void readEach(InputStream in, BlockConsumer consumer) throws IOException, InterruptedException {
         try (JsonValues values = new JsonValues(in)) {
-            for (Exported block = values.next(BlockReader::readExported); block != null; block = values.next(BlockReader::readExported)) {
+            for (Exported block = values.next(BlockReader::readExported);
+                    block != null;
+                    block = values.next(BlockReader::readExported)) {
                 consumer.accept(block);
             }
         }

@@ -1,20 +1,20 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.archive.ArchivedBlocks;
-import java.util.ArrayList;
-import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.storage.blockfile.ByteSource;
-import java.time.Duration;
-import java.nio.channels.FileChannel;
-import tipfleet.protocol.ledger.Hash;
 import java.io.IOException;
-import java.util.List;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import tipfleet.storage.archive.ObjectStore;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.blockfile.ByteSource;
 
 /** The files of blocks in replicas' folders and in the archive, for {@link BlockExport}. */
 record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
@@ -63,7 +63,8 @@ record BlockCopies(List<StoreFolder> stores, @Nullable ObjectStore archive) {
         List<T> found = new ArrayList<>();
         for (ArchivedBlocks.Version version : archived.versions(hash, TIMEOUT)) {
             if (digest == null || digest.equals(version.digest())) {
-                BlockInfo file = new BlockInfo(new BlockHeader(0, hash, hash, 0, 0), version.sizeBytes(), version.digest());
+                BlockInfo file =
+                        new BlockInfo(new BlockHeader(0, hash, hash, 0, 0), version.sizeBytes(), version.digest());
                 try {
                     found.add(reader.read(archived.source(file, TIMEOUT), version.sizeBytes()));
                 } catch (IOException e) {

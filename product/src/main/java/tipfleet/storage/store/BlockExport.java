@@ -1,31 +1,31 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.history.ArchivedCatalogs;
-import tipfleet.storage.history.ArchivedLog;
-import java.util.ArrayList;
-import tipfleet.protocol.ledger.Block;
-import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.chain.BlockInfo;
-import java.nio.ByteBuffer;
-import tipfleet.storage.blockfile.ByteSource;
-import tipfleet.protocol.chain.Chain;
-import tipfleet.storage.blockfile.ChunkDigests;
-import java.nio.file.Files;
-import tipfleet.protocol.ledger.Hash;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import tipfleet.storage.history.LogGapException;
-import tipfleet.protocol.chain.LogPage;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import tipfleet.storage.archive.ObjectStore;
-import java.util.Objects;
-import java.nio.file.Path;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
-import java.util.stream.Stream;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.blockfile.BlockFile;
+import tipfleet.storage.blockfile.ByteSource;
+import tipfleet.storage.blockfile.ChunkDigests;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
+import tipfleet.storage.history.LogGapException;
 
 /**
  * Reads published blocks back from replicas' folders and from the archive. It takes no lock and changes nothing, so the

@@ -84,8 +84,9 @@ class BlockJsonTest {
         byte[] text = (SAMPLE + SAMPLE.replace(": 8", ": 9") + "{}").getBytes(UTF_8);
         List<Long> heights = new ArrayList<>();
 
-        assertThatThrownBy(
-                        () -> BlockJson.readEach(new ByteArrayInputStream(text), each -> heights.add(each.block().height())))
+        assertThatThrownBy(() -> BlockJson.readEach(
+                        new ByteArrayInputStream(text),
+                        each -> heights.add(each.block().height())))
                 .hasMessage("height: missing");
         assertThat(heights).containsExactly(8L, 9L);
     }

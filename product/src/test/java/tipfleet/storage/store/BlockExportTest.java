@@ -1,32 +1,29 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.archive.ArchivedBlocks;
-
-import tipfleet.storage.archive.Archive;
-import tipfleet.storage.archive.ArchiveKeys;
-import tipfleet.storage.archive.Archives;
-import java.util.ArrayList;
-import tipfleet.storage.blockjson.BlockJson;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import tipfleet.protocol.chain.Chain;
-import tipfleet.storage.blockfile.EncodedBlock;
-import tipfleet.storage.archive.FakeObjectStore;
-import tipfleet.protocol.chain.GrowingChain;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.blockjson.BlockJson;
 
 class BlockExportTest {
     private final RandomBlocks names = new RandomBlocks(1, 8, 100);
@@ -74,9 +71,11 @@ class BlockExportTest {
     void aChainIsWholeOrRefused() throws IOException {
         Files.delete(file("replica-0", second));
         assertThat(BlockExport.from(fleet, null).chain(tip.hash()))
-.extracting(BlockExport.Wanted::hash).containsExactly(first.hash(), second.hash(), tip.hash());
+                .extracting(BlockExport.Wanted::hash)
+                .containsExactly(first.hash(), second.hash(), tip.hash());
         assertThat(BlockExport.from(fleet, null).chain(abandoned.hash()))
-.extracting(BlockExport.Wanted::hash)                .containsExactly(first.hash(), abandoned.hash());
+                .extracting(BlockExport.Wanted::hash)
+                .containsExactly(first.hash(), abandoned.hash());
 
         Files.delete(file("replica-1", second));
         assertThatThrownBy(() -> BlockExport.from(fleet, null).chain(tip.hash()))
@@ -91,7 +90,8 @@ class BlockExportTest {
                     .hasMessageEndingWith("has block " + first.hash());
         }
 
-        assertThat(BlockExport.from(null, archiveWith(first, second, tip), served(first, second, tip)).chain(tip.hash()))
+        assertThat(BlockExport.from(null, archiveWith(first, second, tip), served(first, second, tip))
+                        .chain(tip.hash()))
                 .extracting(BlockExport.Wanted::hash)
                 .containsExactly(first.hash(), second.hash(), tip.hash());
     }
@@ -99,7 +99,13 @@ class BlockExportTest {
     @Test
     void ofTwoFilesWithOneHashTheOneThatWasServedIsPrinted() throws IOException {
         Block corrected = new Block(
-                second.height(), second.hash(), second.parent(), second.time(), second.transactions(), List.of(), second.ethereum());
+                second.height(),
+                second.hash(),
+                second.parent(),
+                second.time(),
+                second.transactions(),
+                List.of(),
+                second.ethereum());
         Archive archive = archiveWith(first, second, corrected, tip);
 
         for (Block block : List.of(second, corrected)) {
