@@ -42,14 +42,19 @@ final class RefusalCheck {
                         : "refusals %s; the slowest, pauses included, took %s".formatted(codes, Times.span(slowest)));
         if (cutOffs > 0) {
             findings.add(
-                    "%d times a replica was cut off; the last request that one answered was sent %s after the cut (a lease allows %s)"
-                            .formatted(cutOffs, Times.span(latestAnswer), Times.span(Limits.LEASE)));
+                    "%d times a replica was cut off; the last request that one answered was sent %s after the cut (%s)"
+                            .formatted(
+                                    cutOffs,
+                                    Times.span(latestAnswer),
+                                    run.log().leased()
+                                            ? "a lease allows " + Times.span(Limits.LEASE)
+                                            : "none is allowed"));
         }
         return PromiseResult.of(PromiseResult.Promise.P3, cutOffs > 0 || !codes.isEmpty(), findings, violations);
     }
 
     private void checkCutOffs(String replica, List<AnswerRun> answers) {
-        long grace = Limits.LEASE + run.clockSlack();
+        long grace = (run.log().leased() ? Limits.LEASE : 0) + run.clockSlack();
         for (Period cut : conditions.cutOff(replica)) {
             Period silent = new Period(cut.start() + grace, cut.end() - run.clockSlack());
             if (silent.length() == 0 || !silent.overlaps(run.watched())) {

@@ -7,12 +7,14 @@ import tipfleet.protocol.ledger.Hash;
 /**
  * What was done to a fleet during a run. {@link FaultLogParser} has its text form.
  *
+ * @param leased whether the coordinator granted tip leases, under which a front may answer for a moment after a cut
  * @param clockErrorMicros how far these times may be from the true time
  * @param addresses each replica's name, by its URL or its host
  */
 public record FaultLog(
         int replicas,
         int coordinators,
+        boolean leased,
         long clockErrorMicros,
         Map<String, String> addresses,
         List<Fault> faults,
@@ -20,7 +22,7 @@ public record FaultLog(
     public static final String FILE_NAME = "faults.txt";
 
     /** A run in which nothing was done to the fleet, so that its shape does not matter. */
-    public static final FaultLog NONE = new FaultLog(1, 1, 0, Map.of(), List.of(), List.of());
+    public static final FaultLog NONE = new FaultLog(1, 1, false, 0, Map.of(), List.of(), List.of());
 
     /** One try at exporting a former tip, and whether it came out as it was published. */
     public record Export(Hash block, boolean intact) {}

@@ -30,11 +30,11 @@ import tipfleet.protocol.ledger.Hash;
  * Times are seconds since 1970, and timed lines may come in any order.
  */
 public final class FaultLogParser {
-    private static final String HEADER_FORM = "faults 1 replicas=N coordinators=N clock-error-ms=N";
+    private static final String HEADER_FORM = "faults 1 replicas=N coordinators=N [tip-read=lease] clock-error-ms=N";
 
-    /** Logs of 0.4.0 also name a read mode, which no longer matters. */
+    /** Logs of 0.4.0 say {@code confirm} where fronts poll. */
     private static final Pattern HEADER = Pattern.compile("faults 1 replicas=([1-9][0-9]{0,5})"
-            + " coordinators=([1-9])(?: tip-read=(?:lease|confirm))? clock-error-ms=([0-9]{1,6})");
+            + " coordinators=([1-9])(?: tip-read=(lease|confirm))? clock-error-ms=([0-9]{1,6})");
 
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,11}(\\.[0-9]{1,9})?");
 
@@ -74,7 +74,8 @@ public final class FaultLogParser {
         return new FaultLog(
                 Integer.parseInt(header.group(1)),
                 Integer.parseInt(header.group(2)),
-                Long.parseLong(header.group(3)) * 1000,
+                "lease".equals(header.group(3)),
+                Long.parseLong(header.group(4)) * 1000,
                 parser.addresses,
                 parser.faults,
                 parser.exports);

@@ -92,7 +92,7 @@ final class Scenario {
                 limits,
                 150 * MILLISECOND,
                 false,
-                scheduler.chance(0.7));
+                scheduler.chance(0.3));
     }
 
     void chaos() {

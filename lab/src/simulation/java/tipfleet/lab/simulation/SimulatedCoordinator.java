@@ -28,7 +28,7 @@ abstract class SimulatedCoordinator extends Host implements Effects, LeaseGranto
     SimulatedCoordinator(String name, World world) {
         super(name, world.scheduler);
         front = new Front(this, world);
-        grantor = new LeaseGrantor(clockId, world.setup.coordinators() == 1, this);
+        grantor = new LeaseGrantor(clockId, world.setup.coordinators() == 1, world.setup.leases(), this);
         pollSpacing = world.setup.replicas() % 2 == 0 ? 2 * Timing.MILLISECOND : 0;
         network = world.network;
         coordinator = new Coordinator(world.setup.policy(), this);

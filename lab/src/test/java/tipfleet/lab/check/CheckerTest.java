@@ -142,12 +142,21 @@ class CheckerTest {
 
     @Test
     void aCutOffReplicaMayAnswerUntilItsLeaseLapses() throws IOException {
+        run.withTipLeases();
+
         assertKept(cutOffAnsweringFor(1.9), P3);
     }
 
     @Test
     void answeringAfterTheLeaseBreaksP3() throws IOException {
+        run.withTipLeases();
+
         assertBroken(cutOffAnsweringFor(2.1), "replica-1 was cut off", P3);
+    }
+
+    @Test
+    void aFrontThatPollsMayAnswerNothingAfterTheCut() throws IOException {
+        assertBroken(cutOffAnsweringFor(0.02), "replica-1 was cut off", P3);
     }
 
     @Test
@@ -235,7 +244,7 @@ class CheckerTest {
     @Test
     void anOutageExcusesNoRequestThatFailsLongAfterIt() throws IOException {
         String quorum = "coordinator-0 coordinator-1";
-        run.at(20, "pause " + quorum).at(21, "heal " + quorum).at(21, "ready " + quorum);
+        run.withTipLeases().at(20, "pause " + quorum).at(21, "heal " + quorum).at(21, "ready " + quorum);
         run.adjusting(a -> a.last()
                 ? a
                 : new Attempt(

@@ -48,6 +48,7 @@ final class ImaginedRun {
 
     private final Path directory;
     private final List<String> faults = new ArrayList<>();
+    private String tipRead = "";
     private long secondHostAhead;
     private long clockError;
     private int stagedBlocks;
@@ -101,6 +102,11 @@ final class ImaginedRun {
         return this;
     }
 
+    ImaginedRun withTipLeases() {
+        tipRead = " tip-read=lease";
+        return this;
+    }
+
     ImaginedRun withSecondClockAhead(long micros, long statedError) {
         secondHostAhead = micros;
         clockError = statedError;
@@ -118,7 +124,7 @@ final class ImaginedRun {
     }
 
     String faultLog() {
-        StringBuilder text = new StringBuilder("faults 1 replicas=5 coordinators=3 clock-error-ms=0\n");
+        StringBuilder text = new StringBuilder("faults 1 replicas=5 coordinators=3" + tipRead + " clock-error-ms=0\n");
         for (int replica = 0; replica < REPLICAS; replica++) {
             text.append("node replica-%d host%1$d\n".formatted(replica));
         }

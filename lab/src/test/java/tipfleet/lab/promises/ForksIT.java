@@ -10,7 +10,6 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,8 +26,8 @@ import tipfleet.lab.record.Reply;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ForksIT {
     private static final int DEEPEST_FORK = 6;
-    private static final Duration TIP_LEASE = Duration.ofMillis(140);
     private static final int LOOKS_AT_EACH_TIP = 30;
+    private static final int BUSY_READS = 200;
 
     private final HandLedger ledger = new HandLedger();
 
@@ -61,23 +60,27 @@ class ForksIT {
     }
 
     @Test
-    void aBusyReplicaThatOnlyPollsAnswersNothingThatArrivesAfterTheCut(@TempDir Path directory) throws Exception {
+    void aBusyReplicaTakesNoLeaseByDefaultAndAnswersNothingThatArrivesAfterTheCut(@TempDir Path directory)
+            throws Exception {
         try (var running = new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none");
                 var reading = new Readers(directory.resolve("record"), running.replicas(), ledger)) {
             fleet = running;
             readers = reading;
-            for (String replica : fleet.ids("replica")) {
-                fleet.kill(replica);
-                fleet.restart(replica, "--polls-only");
-            }
             Block first = ledger.first(100);
             fleet.publish(first);
             fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
             readers.start();
             serve(ledger.after(first), LOOKS_AT_EACH_TIP);
+            for (int read = 0; read < BUSY_READS; read++) {
+                fleet.query("gateway-0", "/v1/tip");
+                fleet.query("replica-0", "/v1/tip");
+            }
+            assertThat(fleet.tipLeases()).isZero();
 
             pauseTheFollowers();
 
+            assertThat(Http.get(fleet.url("gateway-0").resolve("/v1/tip")).reply())
+                    .isInstanceOf(Reply.Refusal.class);
             assertAllRefuse();
         }
     }
@@ -126,8 +129,6 @@ class ForksIT {
                     .isEqualTo(sibling.hash());
 
             List<String> followers = pauseTheFollowers();
-            // The stream keeps replica-0's tip lease renewed, and P3 lets it answer until that ends.
-            Thread.sleep(TIP_LEASE);
 
             assertAllRefuse();
             skipTo(lines, "event: unavailable");

@@ -52,6 +52,25 @@ class StrayIT {
     }
 
     @Test
+    void gatewayThatIsGivenOneSeatOfThreeAnswersNothingAndSaysWhy(@TempDir Path directory) throws Exception {
+        try (var fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 1, "--ledger", "none")) {
+            fleet.publishAndAwaitTip(new HandLedger().first(0));
+            fleet.kill("gateway-0");
+            fleet.restart(
+                    "gateway-0",
+                    builder -> builder.command().replaceAll(word -> word.replaceFirst(",coordinator-1=.*", "")));
+
+            eventually(
+                    () -> Http.get(fleet.url("gateway-0").resolve("/v1/tip")).status() == 503
+                            ? Files.readString(directory.resolve("gateway-0.restarted.log"))
+                            : "it answers",
+                    log -> log.contains("but --coordinators has [coordinator-0]"));
+            assertThat(Http.get(fleet.url("gateway-0").resolve("/v1/tip")).status())
+                    .isEqualTo(503);
+        }
+    }
+
+    @Test
     void folderOfTheLastReleaseWithAnotherChainNeverTakesTheFleetsId(@TempDir Path directory) throws Exception {
         Path home = directory.resolve("fleet");
         String golden = "lab/src/test/resources/release-0.4.0/fleet.tar.gz";

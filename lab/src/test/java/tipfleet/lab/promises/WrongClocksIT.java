@@ -23,13 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.lab.promises.HandLedger.Block;
 
 /**
- * P2 when all the clocks of one process are wrong, through libfaketime. Each read begins after the publisher has been told
+ * P2 under tip leases, when all the clocks of one process are wrong, through libfaketime. Each read begins after the publisher has been told
  * that its block is the tip, so it must get that block or be refused.
  */
 @Tag("tools")
 class WrongClocksIT {
     private static final Duration FROZEN_FOR = Duration.ofSeconds(2);
     private static final String GATEWAY = "gateway-0";
+    private static final String TIP_LEASES = "--tip-leases";
     private static final int PAUSES = 6;
     private static final int TIPS = 40;
 
@@ -42,8 +43,13 @@ class WrongClocksIT {
     private Block tip;
 
     @BeforeEach
-    void start() throws IOException {
+    void start() throws IOException, InterruptedException {
         fleet = new UpFleet(directory.resolve("fleet"), "--replicas", 3, "--ledger", "none");
+        for (String node : fleet.ids("coordinator")) {
+            fleet.kill(node);
+            fleet.restart(node, TIP_LEASES);
+            awaitReady(node);
+        }
         tip = ledger.first(0);
         fleet.publishAndAwaitTip(tip);
     }
@@ -107,11 +113,18 @@ class WrongClocksIT {
                 .strip();
         fleet.kill(node);
         fleet.restart(node, builder -> {
+            if (fleet.ids("coordinator").contains(node)) {
+                builder.command().add(TIP_LEASES);
+            }
             builder.environment().putAll(clock);
             // Without this fix, a JVM's timed waits on the faked monotonic clock never end.
             builder.environment()
                     .putAll(Map.of("LD_PRELOAD", library, "NO_FAKE_STAT", "1", "FAKETIME_FORCE_MONOTONIC_FIX", "1"));
         });
+        awaitReady(node);
+    }
+
+    private void awaitReady(String node) {
         UpFleet.eventually(
                 () -> Http.get(fleet.url(node).resolve("/health/ready")).status(), status -> status == 200);
     }
@@ -123,19 +136,9 @@ class WrongClocksIT {
                     for (int read = 0; read < 100; read++) {
                         fleet.query(front, "/v1/tip");
                     }
-                    return leases();
+                    return fleet.tipLeases();
                 },
                 granted -> granted >= (front.equals(GATEWAY) ? 1 : 2));
-    }
-
-    private double leases() throws IOException, InterruptedException {
-        String name = "tipfleet_coordinator_tip_leases ";
-        return Http.get(fleet.url(fleet.leader()).resolve("/metrics"))
-                .text()
-                .lines()
-                .filter(line -> line.startsWith(name))
-                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
-                .sum();
     }
 
     private void moveTip() {

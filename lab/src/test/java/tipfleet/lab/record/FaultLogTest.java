@@ -32,6 +32,7 @@ class FaultLogTest {
                         Map.of("coordinator-1", 11_000_000L),
                         Map.of("coordinator-1", 12_000_000L)));
         assertThat(log.nameOf("http://host17:7100")).isEqualTo("replica-7");
+        assertThat(log.leased()).isFalse();
         assertThat(log.clockErrorMicros()).isEqualTo(20_000);
     }
 

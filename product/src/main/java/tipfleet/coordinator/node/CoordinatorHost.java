@@ -23,7 +23,6 @@ import tipfleet.protocol.leader.Coordinator;
 import tipfleet.protocol.leader.Effects;
 import tipfleet.protocol.leader.FleetStatus;
 import tipfleet.protocol.leader.LivePeers;
-import tipfleet.protocol.leader.Policy;
 import tipfleet.protocol.leader.SlowTip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
@@ -73,20 +72,21 @@ final class CoordinatorHost implements Replication.Listener {
             EventLoop loop,
             Executor planning,
             TipPolls polls,
-            Policy policy,
+            CoordinatorSettings settings,
             Group group,
             RaftMember.Host raft,
             NodeCounters counters)
             throws IOException {
         this.thread = new ExecutorThread(loop);
         this.counters = counters;
-        this.coordinator = new Coordinator(policy, new LogEffects());
+        this.coordinator = new Coordinator(settings.policy(), new LogEffects());
         this.timer = new DeadlineTimer(loop, coordinator::nextDeadlineNanos, coordinator::tick);
         this.planner = new SourcePlanner(coordinator, thread, planning, counters.openLinks::sum);
         this.reachable = new ReachableReplicas(counters::workingReplicaLinks, counters::replicasHeardSince);
         this.replication = new Replication(group, raft, this);
         this.polls = polls;
-        this.leases = new GrantedLeases(loop, polls, group.peers().isEmpty(), replication::pollAnswer);
+        this.leases =
+                new GrantedLeases(loop, polls, group.peers().isEmpty(), settings.tipLeases(), replication::pollAnswer);
         polls.onResult(this::polled);
     }
 

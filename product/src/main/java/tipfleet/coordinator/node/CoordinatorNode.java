@@ -89,8 +89,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 new Random(),
                 InstantSource.system());
         TipPolls polls = resources.add(TipPolls.start(network, fleetLoop, settings.seats()));
-        CoordinatorHost host =
-                new CoordinatorHost(fleetLoop, planning, polls, settings.policy(), group, raft, counters);
+        CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, polls, settings, group, raft, counters);
         member = host.member();
         FleetLinks links = new FleetLinks(host, moves.book(), counters);
         moves.onChange(links::announceMoves);

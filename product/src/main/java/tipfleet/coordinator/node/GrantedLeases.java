@@ -25,9 +25,10 @@ final class GrantedLeases {
     private final Runnable tick;
 
     /** @param polls the node's own, which run on that loop */
-    GrantedLeases(EventLoop loop, TipPolls polls, boolean alone, Supplier<@Nullable PollAnswer> applied) {
+    GrantedLeases(
+            EventLoop loop, TipPolls polls, boolean alone, boolean grants, Supplier<@Nullable PollAnswer> applied) {
         this.loop = loop;
-        grantor = new LeaseGrantor(clock, alone, new LeaseGrantor.Host() {
+        grantor = new LeaseGrantor(clock, alone, grants, new LeaseGrantor.Host() {
             @Override
             public @Nullable PollAnswer applied() {
                 return applied.get();

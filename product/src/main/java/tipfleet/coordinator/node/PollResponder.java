@@ -75,7 +75,12 @@ final class PollResponder implements LinkHandler<Poll, ForPoller> {
         boolean changed = !reply.equals(front.lastReply);
         front.lastReply = reply;
         link.send(new ForPoller(
-                new ForPoller.Reply(decision.receipt(), changed ? self : null, changed ? reply : null), List.of()));
+                new ForPoller.Reply(
+                        decision.receipt(),
+                        changed ? self : null,
+                        changed ? List.copyOf(book.seats()) : List.of(),
+                        changed ? reply : null),
+                List.of()));
     }
 
     @Override

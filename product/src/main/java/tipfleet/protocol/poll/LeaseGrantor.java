@@ -50,6 +50,7 @@ public final class LeaseGrantor {
 
     private final ClockId own;
     private final boolean alone;
+    private final boolean grants;
     private final Host host;
 
     /** The leases on the named tip, oldest first, by the link on which each can be recalled. */
@@ -61,10 +62,14 @@ public final class LeaseGrantor {
     private boolean recalling;
     private long readAt = Timing.LONG_AGO;
 
-    /** A node that is the whole coordinator, {@code alone}, has no second clock and grants nothing. */
-    public LeaseGrantor(ClockId own, boolean alone, Host host) {
+    /**
+     * @param alone the node is the whole coordinator, so it has no second clock and has never granted a lease
+     * @param grants whether the operator allows leases. If not, the node still waits for any that its last process granted
+     */
+    public LeaseGrantor(ClockId own, boolean alone, boolean grants, Host host) {
         this.own = own;
         this.alone = alone;
+        this.grants = grants && !alone;
         this.host = host;
     }
 
@@ -76,7 +81,7 @@ public final class LeaseGrantor {
         }
         PollAnswer answer = answer(now);
         Long leaseFrom = null;
-        if (request != null && answer != null && !recalling && !isGivenUp(request) && canCountOut(request)) {
+        if (request != null && answer != null && !recalling && !isGivenUp(request) && mayGrant(request)) {
             leases.remove(front);
             leases.put(front, new Countdown(host.nextPoll(), request.machine() != own.machine(), now));
             leaseFrom = request.sentAt();
@@ -149,7 +154,7 @@ public final class LeaseGrantor {
     }
 
     /** Whichever peer is up must have a second clock, unless the front shares the first. */
-    private boolean canCountOut(Poll.LeaseRequest request) {
-        return !alone && (request.machine() == own.machine() || !peerMachines.containsValue(own.machine()));
+    private boolean mayGrant(Poll.LeaseRequest request) {
+        return grants && (request.machine() == own.machine() || !peerMachines.containsValue(own.machine()));
     }
 }

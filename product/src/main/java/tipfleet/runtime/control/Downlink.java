@@ -27,10 +27,11 @@ public interface Downlink<M> {
     record ForPoller(@Nullable Message message, List<Move> moves) implements Downlink<ForPoller.Message> {
         public sealed interface Message {}
 
-        /** Nearly every reply repeats the last on its link, and then only the receipt is given. */
+        /** Nearly every reply repeats the last on its link, and then only the receipt is given. Nodes of 0.5.0 give no seats. */
         public record Reply(
                 PollReceipt receipt,
                 @Nullable String node,
+                List<String> seats,
                 @Nullable PollReply changed) implements Message {}
 
         /** Asks for the lease on the tip of this rank back. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -270,7 +271,7 @@ public final class TipPolls implements Witnesses, AutoCloseable {
 
         private void replied(ForPoller.Reply message) {
             if (message.changed() != null) {
-                lastReply = seat.equals(message.node()) ? message.changed() : misplaced(message.node());
+                lastReply = isExpected(message) ? message.changed() : PollReply.SILENT;
             }
             PollReply reply = lastReply;
             owingSince = Timing.NEVER;
@@ -282,12 +283,19 @@ public final class TipPolls implements Witnesses, AutoCloseable {
             }
         }
 
-        /** One node must not count twice towards a majority. */
-        private PollReply misplaced(@Nullable String node) {
-            if (lastReply == null) {
-                LOG.warn("ignoring the coordinator node at {}: it is {}, not {}", book.endpoint(seat), node, seat);
+        /** One node must not count twice towards a majority, and most of a short list of seats is no majority. */
+        private boolean isExpected(ForPoller.Reply message) {
+            String mismatch = null;
+            if (!seat.equals(message.node())) {
+                mismatch = "it is " + message.node() + ", not " + seat;
+            } else if (!message.seats().isEmpty() && !book.seats().equals(Set.copyOf(message.seats()))) {
+                mismatch = "the coordinator's seats are %s, but --coordinators has %s. List every one of them"
+                        .formatted(message.seats(), book.seats());
             }
-            return PollReply.SILENT;
+            if (mismatch != null && lastReply == null) {
+                LOG.error("ignoring the coordinator node at {}: {}", book.endpoint(seat), mismatch);
+            }
+            return mismatch == null;
         }
     }
 }

@@ -22,7 +22,7 @@ class LeaseGrantorTest implements LeaseGrantor.Host {
 
     private final List<Long> recalls = new ArrayList<>();
     private final Outbox<Long> front = recalls::add;
-    private LeaseGrantor grantor = new LeaseGrantor(OWN, false, this);
+    private LeaseGrantor grantor = new LeaseGrantor(OWN, false, true, this);
     private TipId applied = T0;
     private long ownPolls;
     private long now;
@@ -96,10 +96,21 @@ class LeaseGrantorTest implements LeaseGrantor.Host {
 
     @Test
     void aCoordinatorOfOneNodeSpeaksAtOnceAndGrantsNothing() {
-        grantor = new LeaseGrantor(OWN, true, this);
+        grantor = new LeaseGrantor(OWN, true, true, this);
 
         assertThat(named()).isEqualTo(T0);
         assertThat(ask(ELSEWHERE, -1).receipt().leaseFrom()).isNull();
+    }
+
+    @Test
+    void aNodeThatWasNotToldToGrantsNothingButStillWaitsOutItsLastProcess() {
+        grantor = new LeaseGrantor(OWN, false, false, this);
+        startBeside(PEER);
+
+        assertThat(ask(ELSEWHERE, -1).receipt().leaseFrom()).isNull();
+        assertThat(ask(OWN.machine(), -1).receipt().leaseFrom()).isNull();
+        applied = T1;
+        assertThat(named()).isEqualTo(T1);
     }
 
     @Test
