@@ -9,6 +9,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation;
 import tipfleet.protocol.replica.ReplicaSession;
@@ -44,6 +45,7 @@ final class ReplicaHost extends Host implements SessionEffects {
         Endpoint endpoint = new Endpoint(name, 1);
         ReplicaAddresses addresses = new ReplicaAddresses(endpoint, endpoint, endpoint);
         session = new ReplicaSession(name, addresses, scheduler.random.nextLong(), disk.newestHeard, this);
+        session.reportChanged(new NodeReport("simulated", 0, 0, 0, 0));
         front = new Front(this, world);
         neighbours = new WitnessLinks(front, world);
         importer = new SimulatedImporter(world, this, disk);

@@ -129,6 +129,22 @@ class FeedNodeTest {
     }
 
     @Test
+    void aFirstBranchThatIsRefusedOnTheWayStartsNoChainMidway() throws Exception {
+        goBackBeforeSecondBlock(3, Chain.EMPTY);
+        await().atMost(EVENTUALLY)
+                .ignoreExceptions()
+                .until(() -> client.ledger().head() == null);
+        List<Block> branch = line(first, 4);
+        coordinator.stagingRoom = EncodedBlock.of(branch.getFirst()).info().sizeBytes() * 3 / 2;
+
+        client.publishBranch(branch, Placement.HEAD);
+
+        assertThat(coordinator.chain().headBranch())
+                .extracting(Registered::hash)
+                .isEqualTo(branch.stream().map(Block::hash).toList());
+    }
+
+    @Test
     void malformedParametersAreNamed() throws Exception {
         byte[] child = json(blocks.child(first, 1));
         Map.of(
@@ -402,7 +418,10 @@ class FeedNodeTest {
 
     /** Publishes a block in term 2, and returns it once the feed's link leads to a leader of that term, which lacks it. */
     private Block goBackBeforeSecondBlock(long term) throws Exception {
-        Chain old = coordinator.chain();
+        return goBackBeforeSecondBlock(term, coordinator.chain());
+    }
+
+    private Block goBackBeforeSecondBlock(long term, Chain old) throws Exception {
         Block second = blocks.child(first, 1);
         coordinator.elect();
         client.publish(second);

@@ -58,7 +58,10 @@ final class Alarms {
         BlockInfo tooDeep = seen.status().tooDeepFork();
         if (tooDeep != null) {
             alarms.add(
-                    new Alarm("fork_too_deep", "block " + tooDeep + " forks below the final height, and was refused"));
+                    new Alarm(
+                            "fork_too_deep",
+                            "block " + tooDeep
+                                    + " is where the ledger is said to be, but it forks below the final height or was abandoned"));
         }
         FleetStatus.Leading leading = seen.status().leading();
         if (leading != null) {

@@ -9,7 +9,6 @@ import tipfleet.coordinator.raft.LogImage;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
-import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Bytes;
@@ -102,7 +101,7 @@ final class LogMigration {
     /** A post that asks for the head is judged today as every post was then. */
     private void register(RegisterBlock register) {
         ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.of(chain, List.of()));
-        state.apply(new Command.RegisterBlock(register.block(), Placement.HEAD, register.maxAhead(), 0));
+        state.apply(new Command.RegisterBlock(register.block(), register.maxAhead()));
         chain = state.chain();
     }
 

@@ -43,6 +43,13 @@ final class ChainViews {
         return Math.max(tip == null ? -1 : tip.finalHeight(), root == null ? -1 : root.height());
     }
 
+    /** No fork replaces a block at or below this height. */
+    static long forkLimit(Chain chain) {
+        Tip tip = chain.tip();
+        Long finalized = tip == null ? null : tip.finality().finalized();
+        return Math.max(finalHeight(chain), finalized == null ? -1 : finalized);
+    }
+
     /** The blocks that the tip has still to reach, oldest first. */
     static List<BlockInfo> backlog(Chain chain) {
         return chain.headBranch().stream()
@@ -61,7 +68,7 @@ final class ChainViews {
         return new LedgerView(
                 head == null ? null : head.block().header(),
                 tip == null ? null : tip.block().header(),
-                finalHeight(chain),
+                forkLimit(chain),
                 head == null ? 0 : head.finality().stateFrom(),
                 Stream.concat(newestFinal, chain.blocks().stream().map(Registered::block))
                         .map(BlockInfo::header)

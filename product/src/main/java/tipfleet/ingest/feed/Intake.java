@@ -16,6 +16,7 @@ import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.ToFeed;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.relay.Relay;
@@ -61,17 +62,21 @@ final class Intake {
                 posts.add(new FromFeed.Register(block.info(), last ? placement : placement.forAncestors()));
             }
         }
-        List<Verdict> verdicts = storeAndRegister(blocks, posts);
+        ToFeed.Judged refusal = storeAndRegister(blocks, posts);
         Chain after = registrar.lastKnown();
-        for (int i = 0; i < posts.size(); i++) {
-            if (!accepts(verdicts.get(i))) {
-                spool.sweep(after);
-                throw PostRefusals.of(verdicts.get(i), posts.get(i).block(), after);
-            }
+        if (refusal != null) {
+            spool.sweep(after);
+            throw refusal.roomUnknown()
+                    ? PostRefusals.roomUnknown()
+                    : PostRefusals.of(refusal.verdict(), refusal.block(), after);
         }
         Prepared last = blocks.getLast();
         Receipt.Status open =
                 after.findStaged(last.info().hash()) == null ? Receipt.Status.ACCEPTED : Receipt.Status.STAGED;
+        if (after.known(last.info().hash()) == null
+                && after.findDropped(last.info().hash()) != null) {
+            open = Receipt.Status.ABANDONED;
+        }
         return new Receipt(last.info().height(), last.info().hash(), last.settled() == null ? open : last.settled());
     }
 
@@ -115,38 +120,60 @@ final class Intake {
                 || (root != null && root.hash().equals(block.parent()));
     }
 
-    /** Settled blocks are stored and offered too, since every replica and the archive may have lost them. */
-    private List<Verdict> storeAndRegister(List<Prepared> blocks, List<FromFeed.Register> posts)
+    /**
+     * Returns the first refusal, if any. Settled blocks are stored and offered too, since every replica and the archive
+     * may have lost them.
+     */
+    private ToFeed.@Nullable Judged storeAndRegister(List<Prepared> blocks, List<FromFeed.Register> posts)
             throws InterruptedException {
         List<BlockInfo> refused = new ArrayList<>();
         blocks.forEach(block -> spool.retain(block.info()));
         try {
             storeAndOffer(blocks);
-            List<Verdict> verdicts = register(posts);
+            List<ToFeed.Judged> outcomes = register(posts);
             for (int i = 0; i < posts.size(); i++) {
-                if (!accepts(verdicts.get(i))) {
+                if (i >= outcomes.size() || !accepts(outcomes.get(i).verdict())) {
                     refused.add(posts.get(i).block());
                 }
             }
-            return verdicts;
+            return outcomes.stream()
+                    .filter(outcome -> !accepts(outcome.verdict()))
+                    .findFirst()
+                    .orElse(null);
         } finally {
             blocks.forEach(block -> spool.release(block.info(), !refused.contains(block.info())));
         }
     }
 
+    /**
+     * A refused block's descendants are refused too, for want of a parent. But a chain with no head takes any parent, so
+     * there each block waits for the verdict on the one before, and the result may stop short.
+     */
+    private List<ToFeed.Judged> register(List<FromFeed.Register> posts) throws InterruptedException {
+        if (registrar.lastKnown().root() != null) {
+            return registerTogether(posts);
+        }
+        List<ToFeed.Judged> outcomes = new ArrayList<>();
+        while (outcomes.size() < posts.size()
+                && (outcomes.isEmpty() || accepts(outcomes.getLast().verdict()))) {
+            outcomes.addAll(registerTogether(List.of(posts.get(outcomes.size()))));
+        }
+        return outcomes;
+    }
+
     /** A publisher that is catching up is held until the tip makes room. That is sooner than it would post again. */
-    private List<Verdict> register(List<FromFeed.Register> posts) throws InterruptedException {
+    private List<ToFeed.Judged> registerTogether(List<FromFeed.Register> posts) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + WAIT_FOR_ROOM.toNanos();
-        List<Verdict> verdicts = new ArrayList<>();
+        List<ToFeed.Judged> outcomes = new ArrayList<>();
         while (true) {
             long epoch = registrar.lastKnown().epoch();
-            verdicts.addAll(registrar.register(posts.subList(verdicts.size(), posts.size())));
-            int refused = verdicts.indexOf(Verdict.TOO_FAR_AHEAD);
+            outcomes.addAll(registrar.register(posts.subList(outcomes.size(), posts.size())));
+            int refused = outcomes.stream().map(ToFeed.Judged::verdict).toList().indexOf(Verdict.TOO_FAR_AHEAD);
             Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
             if (refused < 0 || registrar.await(left, chain -> chain.epoch() > epoch ? chain : null) == null) {
-                return verdicts;
+                return outcomes;
             }
-            verdicts.subList(refused, verdicts.size()).clear();
+            outcomes.subList(refused, outcomes.size()).clear();
         }
     }
 

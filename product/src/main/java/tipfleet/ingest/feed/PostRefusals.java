@@ -10,6 +10,11 @@ import tipfleet.runtime.net.ApiException;
 final class PostRefusals {
     private PostRefusals() {}
 
+    static ApiException roomUnknown() {
+        return new ApiException(
+                503, "replicas_away", "no replica has said how much room it has for staged blocks; retry");
+    }
+
     static ApiException of(Verdict verdict, BlockInfo block, Chain chain) {
         return switch (verdict) {
             case REGISTERED, KNOWN -> throw new IllegalArgumentException(verdict + " is no refusal");
@@ -29,7 +34,7 @@ final class PostRefusals {
                         409,
                         "fork_too_deep",
                         "block %s does not descend from the blocks that are final, up to height %d"
-                                .formatted(block, ChainViews.finalHeight(chain)));
+                                .formatted(block, ChainViews.forkLimit(chain)));
             case WRONG_MARKS ->
                 ApiException.badRequest(
                         "safe, finalized: neither may be above the block, nor finalized above safe; a mark that is left out is the parent's");

@@ -21,7 +21,6 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
-import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
@@ -51,13 +50,25 @@ final class Registrar {
     private static final long OLDER_TERM_WAIT_NANOS = 10 * Timing.SECOND;
 
     private static final class Registration {
-        final FromFeed.Register post;
-
-        @Nullable
-        Verdict verdict;
+        FromFeed.Register post;
+        ToFeed.@Nullable Judged outcome;
 
         Registration(FromFeed.Register post) {
             this.post = post;
+        }
+
+        /** Each sending is judged by itself. Only the last one's refusal shows that the block has stayed out. */
+        void send(Outbox<FromFeed> link) {
+            post = new FromFeed.Register(
+                    post.block(), post.placement(), ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+            link.send(post);
+        }
+
+        boolean isAnsweredBy(ToFeed.Judged judged) {
+            boolean unnumbered = judged.request() == 0 && judged.placement().equals(post.placement());
+            return outcome == null
+                    && judged.block().equals(post.block())
+                    && (unnumbered || judged.request() == post.request());
         }
     }
 
@@ -126,16 +137,17 @@ final class Registrar {
     }
 
     /** Returns the committed verdicts, in order. If this throws, the blocks may or may not be registered. */
-    List<Verdict> register(List<FromFeed.Register> posts) throws InterruptedException {
+    List<ToFeed.Judged> register(List<FromFeed.Register> posts) throws InterruptedException {
         List<Registration> own = posts.stream().map(Registration::new).toList();
         locked(() -> {
             pending.addAll(own);
-            if (leader != null && subscribed) {
-                posts.forEach(leader::send);
+            Outbox<FromFeed> link = leader;
+            if (link != null && subscribed) {
+                own.forEach(registration -> registration.send(link));
             }
         });
         try {
-            return orAway(await(PATIENCE, _ -> verdicts(own)));
+            return orAway(await(PATIENCE, _ -> outcomes(own)));
         } finally {
             locked(() -> pending.removeAll(own));
         }
@@ -202,12 +214,10 @@ final class Registrar {
             }
             case ToFeed.NameInUse _ -> refuseName();
             case ToFeed.ChainChanged changed -> apply(changed);
-            case ToFeed.Judged judged -> {
-                FromFeed.Register post = new FromFeed.Register(judged.block(), judged.placement());
+            case ToFeed.Judged judged ->
                 pending.stream()
-                        .filter(registration -> registration.verdict == null && registration.post.equals(post))
-                        .forEach(registration -> registration.verdict = judged.verdict());
-            }
+                        .filter(registration -> registration.isAnsweredBy(judged))
+                        .forEach(registration -> registration.outcome = judged);
             case ToFeed.Missing answer -> {
                 missing = answer.blocks();
                 heardNanos = System.nanoTime();
@@ -265,16 +275,16 @@ final class Registrar {
         link.send(new FromFeed.Subscribe(self, incarnation));
         link.send(new FromFeed.Heartbeat(held.get()));
         pending.stream()
-                .filter(registration -> registration.verdict == null)
-                .forEach(registration -> link.send(registration.post));
+                .filter(registration -> registration.outcome == null)
+                .forEach(registration -> registration.send(link));
     }
 
-    private static @Nullable List<Verdict> verdicts(List<Registration> registrations) {
-        List<Verdict> verdicts = registrations.stream()
-                .map(registration -> registration.verdict)
+    private static @Nullable List<ToFeed.Judged> outcomes(List<Registration> registrations) {
+        List<ToFeed.Judged> outcomes = registrations.stream()
+                .map(registration -> registration.outcome)
                 .filter(Objects::nonNull)
                 .toList();
-        return verdicts.size() == registrations.size() ? verdicts : null;
+        return outcomes.size() == registrations.size() ? outcomes : null;
     }
 
     private void locked(Runnable change) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +40,7 @@ import tipfleet.protocol.ledger.Hash;
  * @param lastFork the order of the newest head that did not descend from the one before. While it stays the same, the head's
  *     branch only grows
  * @param recentSettled the last entries of the settled log, which has {@code settledCount} in all
+ * @param dropped the last blocks that lost a fork for good without being served, oldest first
  */
 public record Chain(
         long version,
@@ -48,7 +50,8 @@ public record Chain(
         @Nullable Tip tip,
         long lastFork,
         long settledCount,
-        List<Settled> recentSettled) {
+        List<Settled> recentSettled,
+        List<Dropped> dropped) {
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
@@ -59,6 +62,9 @@ public record Chain(
 
     /** Replicas stop importing at half this many unapplied entries, and one move of the tip settles fewer than half. */
     private static final int MAX_RECENT_SETTLED = 2_048;
+
+    /** A late repeat of a block that was dropped before these counts as a fork that is too deep. */
+    static final int MAX_DROPPED = 1_024;
 
     /** The block that the tree hangs from. */
     public record Root(long height, Hash hash, Finality finality) {
@@ -71,6 +77,20 @@ public record Chain(
         blocks = List.copyOf(blocks);
         staged = List.copyOf(staged);
         recentSettled = List.copyOf(recentSettled);
+        dropped = List.copyOf(dropped);
+    }
+
+    /** A chain that has dropped nothing. */
+    public Chain(
+            long version,
+            @Nullable Root root,
+            List<Registered> blocks,
+            List<Staged> staged,
+            @Nullable Tip tip,
+            long lastFork,
+            long settledCount,
+            List<Settled> recentSettled) {
+        this(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, List.of());
     }
 
     /** The newest block, which is where the ledger is going. */
@@ -99,7 +119,7 @@ public record Chain(
      */
     public Chain inGeneration(int generation) {
         long next = Math.max(version + 1, Terms.of(generation, 0));
-        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled);
+        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled, dropped);
     }
 
     /** Looks in the tree. */
@@ -119,6 +139,13 @@ public record Chain(
             }
         }
         return null;
+    }
+
+    public @Nullable Dropped findDropped(Hash hash) {
+        return dropped.reversed().stream()
+                .filter(entry -> entry.hash().equals(hash))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Looks in the tree, and among the staged and the recently settled blocks. */
@@ -180,6 +207,8 @@ public record Chain(
         return headBranch().stream()
                 .filter(entry -> entry.order() > tipOrder)
                 .filter(entry -> !entry.skipped())
+                // Release 0.5.0 could register a first block at any height, so its chains may hold one that is too low.
+                .filter(entry -> tip == null || entry.height() > tip.finalHeight())
                 .toList();
     }
 
@@ -191,13 +220,26 @@ public record Chain(
         return served;
     }
 
-    /** The event that makes a successor the tip. The final height never falls, even when a fork lowers the tip. */
+    /**
+     * The event that makes a successor the tip. Neither the final height nor the finalized mark falls, even when a fork
+     * lowers the tip or replaces the block that brought the mark.
+     */
     public ChainEvent.TipMoved moveTip(Hash successor, int forkWindow, long applied) {
-        long finalHeight = inTree(successor).height() - forkWindow;
+        Registered next = inTree(successor);
+        long finalHeight = next.height() - forkWindow;
         return new ChainEvent.TipMoved(
                 successor,
                 tip == null ? finalHeight : Math.max(finalHeight, tip.finalHeight()),
-                Math.min(applied, settledCount));
+                Math.min(applied, settledCount),
+                tip == null || replacesFinalized(next.block())
+                        ? next.finality()
+                        : next.finality().finalizedAtLeast(tip.finality().finalized()));
+    }
+
+    /** Whether {@link #apply} can take that move. */
+    public boolean allows(ChainEvent.TipMoved move) {
+        return successors().stream()
+                .anyMatch(entry -> entry.hash().equals(move.block()) && entry.height() > move.finalHeight());
     }
 
     /** Applies an event that {@link PostRules} allowed or {@link #moveTip} made, at this version. */
@@ -205,12 +247,21 @@ public record Chain(
         return switch (event) {
             case ChainEvent.BlockRegistered(BlockInfo block, Finality given) -> withHead(block, given);
             case ChainEvent.BlockStaged(BlockInfo block, Finality given) -> withStaged(block, given);
-            case ChainEvent.TipMoved(Hash block, long finalHeight, long applied) ->
-                withTip(block, finalHeight, applied);
+            case ChainEvent.TipMoved move -> withTip(move);
         };
     }
 
-    boolean isHead(Hash hash) {
+    /** Whether the branch of a block that hangs from the tree lacks one that the tip calls finalized. */
+    boolean replacesFinalized(BlockInfo block) {
+        Long finalized = tip == null ? null : tip.finality().finalized();
+        Registered marked = tipBranch().stream()
+                .filter(entry -> finalized != null && entry.height() == finalized)
+                .findFirst()
+                .orElse(null);
+        return marked != null && !branch(forkPoint(block)).contains(marked);
+    }
+
+    public boolean isHead(Hash hash) {
         return !blocks.isEmpty() && blocks.getLast().hash().equals(hash);
     }
 
@@ -240,7 +291,7 @@ public record Chain(
     private Chain withStaged(BlockInfo block, Finality given) {
         List<Staged> waiting = new ArrayList<>(staged);
         waiting.add(new Staged(block, given.inheriting(finalityOf(block.parent()))));
-        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled)
+        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled, dropped)
                 .forgettingDeadBlocks(block);
     }
 
@@ -261,7 +312,8 @@ public record Chain(
         waiting.removeIf(entry -> run.contains(entry) || entry.hash().equals(block.hash()));
         Root base = root == null ? new Root(block.height() - run.size() - 1, forkPoint, Finality.NONE) : root;
         boolean forks = forks(block);
-        Chain grown = new Chain(order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled);
+        Chain grown = new Chain(
+                order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled, dropped);
         return forks ? grown.forgettingDeadBlocks(block) : grown;
     }
 
@@ -285,15 +337,16 @@ public record Chain(
                 blocks.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
         List<Staged> waiting =
                 staged.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
-        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled);
+        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, dropped);
     }
 
-    private Chain withTip(Hash hash, long finalHeight, long applied) {
-        Registered next = inTree(hash);
+    private Chain withTip(ChainEvent.TipMoved move) {
+        long finalHeight = move.finalHeight();
+        Registered next = inTree(move.block());
         if (root == null || next.skipped() || next.order() <= tipOrder() || next.height() <= finalHeight) {
             throw new IllegalStateException("block " + next.block() + " cannot follow the tip " + tip);
         }
-        List<Registered> branch = branch(hash);
+        List<Registered> branch = branch(move.block());
         Root base = root;
         for (Registered entry : branch) {
             if (entry.height() <= finalHeight) {
@@ -315,10 +368,31 @@ public record Chain(
             }
         }
         // An entry that is not sealed in the archive would be lost if every replica were wiped.
-        int kept = Math.min(settled.size(), Math.clamp(count - applied, RECENT_SETTLED, MAX_RECENT_SETTLED));
+        int kept = Math.min(settled.size(), Math.clamp(count - move.applied(), RECENT_SETTLED, MAX_RECENT_SETTLED));
         List<Settled> recent = settled.subList(settled.size() - kept, settled.size());
-        Tip moved = new Tip(epoch() + 1, next.block(), finalHeight, next.finality());
-        return new Chain(version + 1, base, tree, stagedAmong(survivors), moved, lastFork, count, recent);
+        Tip moved = new Tip(
+                epoch() + 1, next.block(), finalHeight, Objects.requireNonNullElse(move.marks(), next.finality()));
+        return new Chain(
+                version + 1,
+                base,
+                tree,
+                stagedAmong(survivors),
+                moved,
+                lastFork,
+                count,
+                recent,
+                droppingAllBut(survivors, branch));
+    }
+
+    private List<Dropped> droppingAllBut(Set<Hash> survivors, List<Registered> tipBranch) {
+        List<Dropped> all = new ArrayList<>(dropped);
+        blocks.stream()
+                .filter(entry -> !survivors.contains(entry.hash()) && !entry.served() && !tipBranch.contains(entry))
+                .forEach(entry -> all.add(new Dropped(entry.hash(), true)));
+        staged.stream()
+                .filter(entry -> !survivors.contains(entry.hash()))
+                .forEach(entry -> all.add(new Dropped(entry.hash(), false)));
+        return all.subList(Math.max(0, all.size() - MAX_DROPPED), all.size());
     }
 
     private List<Staged> stagedAmong(Set<Hash> hashes) {

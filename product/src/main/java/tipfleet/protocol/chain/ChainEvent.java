@@ -1,5 +1,6 @@
 package tipfleet.protocol.chain;
 
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
 
 /** One step of a {@link Chain}. Copies that apply the same events in the same order are equal. */
@@ -18,6 +19,11 @@ public sealed interface ChainEvent {
      * The tip has moved to this block.
      *
      * @param applied how many entries of the settled log every holder of the block knows to be sealed
+     * @param marks those to serve; null in a move of release 0.5.0 or earlier, which served the block's own
      */
-    record TipMoved(Hash block, long finalHeight, long applied) implements ChainEvent {}
+    record TipMoved(
+            Hash block,
+            long finalHeight,
+            long applied,
+            @Nullable Finality marks) implements ChainEvent {}
 }

@@ -29,6 +29,14 @@ public record Finality(@Nullable Long safe, @Nullable Long finalized, long state
                 stateFrom == 0 ? parent.stateFrom : stateFrom);
     }
 
+    /** These marks, but with that height finalized, and so safe, if it is higher. */
+    Finality finalizedAtLeast(@Nullable Long height) {
+        if (height == null || (finalized != null && finalized >= height)) {
+            return this;
+        }
+        return new Finality(safe == null ? null : Long.valueOf(Math.max(safe, height)), height, stateFrom);
+    }
+
     /** Whether no mark is above a block of this height, and the finalized one is not above the safe one. */
     public boolean fits(long height) {
         long limit = safe == null ? height : safe;

@@ -11,6 +11,7 @@ import tipfleet.protocol.ledger.Hash;
  * <ol>
  *   <li>A spent block moves nothing. Otherwise a late repeat of block 8 would take the head back from block 9. This
  *       comes before {@code after}, or the retry of a post that worked would be refused.
+ *   <li>A block that can never be served is refused, even if it was staged while it could.
  *   <li>A block that is to be staged is staged.
  *   <li>A wrong {@code after} is refused.
  *   <li>The block becomes the head, whether it is new or staged.
@@ -18,13 +19,21 @@ import tipfleet.protocol.ledger.Hash;
  *
  * @param maxAhead how many heights a block may be above the tip
  * @param maxStagedBytes the room that replicas have for a run of staged blocks
+ * @param edition of the rules. A logged post is judged again at each replay, and must have the same effect
  */
-public record PostRules(int maxAhead, long maxStagedBytes) {
+public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
+    /** Releases up to 0.5.0 logged edition 0, which knows neither {@link #bar} nor {@link #isReturn}. */
+    public static final int EDITION = 1;
+
     /** Replicas must hold a whole run before the tip can cross it, whatever their other limits. */
     public static final int MAX_STAGED_RUN = 32;
 
     /** Served blocks are never forgotten, so with this many abandoned ones forks are refused until some settle. */
     static final int MAX_ABANDONED_TIPS = 256;
+
+    public PostRules(int maxAhead, long maxStagedBytes) {
+        this(maxAhead, maxStagedBytes, EDITION);
+    }
 
     public Verdict judge(Chain chain, BlockInfo block, Placement placement) {
         BlockInfo known = chain.known(block.hash());
@@ -34,8 +43,12 @@ public record PostRules(int maxAhead, long maxStagedBytes) {
             return Verdict.KNOWN;
         }
         Verdict misfit = known == null ? misfit(chain, block, placement.finality()) : null;
-        if (misfit != null) {
-            return misfit;
+        if (misfit == Verdict.FORK_TOO_DEEP || misfit == Verdict.UNKNOWN_PARENT) {
+            return judgeDetached(chain, block, placement, misfit);
+        }
+        Verdict refusal = misfit == null && edition > 0 ? bar(chain, block) : misfit;
+        if (refusal != null) {
+            return refusal;
         } else if (placement.staged()) {
             return hasRoomToStage(chain, block) ? judgeDistance(chain, block) : Verdict.TOO_MANY_STAGED;
         } else if (placement.after() != null && !chain.isHead(placement.after())) {
@@ -44,6 +57,52 @@ public record PostRules(int maxAhead, long maxStagedBytes) {
         return chain.forks(block) && abandonedTips(chain) >= MAX_ABANDONED_TIPS
                 ? Verdict.FORK_TOO_DEEP
                 : judgeDistance(chain, block);
+    }
+
+    /** Why a block that hangs from the chain, and is not spent, can never be served; or null. */
+    public static @Nullable Verdict bar(Chain chain, BlockInfo block) {
+        if (chain.find(block.hash()) != null || attachableHeight(chain, block.parent()) == null) {
+            return null;
+        }
+        // Runs that were staged before the first head started at any height.
+        List<Staged> run = chain.stagedRun(block.parent());
+        BlockInfo lowest = run.isEmpty() ? block : run.getFirst().block();
+        Long parentHeight = attachableHeight(chain, lowest.parent());
+        if (parentHeight != null && parentHeight != lowest.height() - 1) {
+            return Verdict.WRONG_HEIGHT;
+        }
+        return chain.replacesFinalized(block) ? Verdict.FORK_TOO_DEEP : null;
+    }
+
+    /**
+     * Whether the post of a known block says that the ledger has left the head for it. No late repeat can: a block that
+     * was the head when the first post worked is never the head again. The tip cannot follow, since no block is the tip
+     * twice.
+     */
+    public boolean isReturn(Chain chain, BlockInfo block, Placement placement) {
+        boolean onHeadsBranch = chain.headBranch().stream()
+                        .anyMatch(entry -> entry.hash().equals(block.hash()))
+                || chain.recentSettled().stream()
+                        .anyMatch(entry -> !entry.abandoned() && entry.block().equals(block));
+        return edition > 0 && namesHead(chain, placement) && !onHeadsBranch;
+    }
+
+    /** Whether the post says that the ledger stands on the head. */
+    public boolean confirmsHead(Chain chain, BlockInfo block, Placement placement) {
+        return edition > 0 && namesHead(chain, placement) && chain.isHead(block.hash());
+    }
+
+    private static boolean namesHead(Chain chain, Placement placement) {
+        return !placement.staged() && placement.after() != null && chain.isHead(placement.after());
+    }
+
+    /** A dropped block that asks for nothing new is a late repeat. Any other post on its branch is a fork. */
+    private static Verdict judgeDetached(Chain chain, BlockInfo block, Placement placement, Verdict otherwise) {
+        Dropped dropped = chain.findDropped(block.hash());
+        if (dropped != null && (dropped.spent() || placement.staged())) {
+            return Verdict.KNOWN;
+        }
+        return dropped != null || chain.findDropped(block.parent()) != null ? Verdict.FORK_TOO_DEEP : otherwise;
     }
 
     /** Why a new block cannot hang from the chain, or null if it can. Until there is a head, any parent will do. */

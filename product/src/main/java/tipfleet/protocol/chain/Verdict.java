@@ -4,14 +4,14 @@ package tipfleet.protocol.chain;
 public enum Verdict {
     /** Now the head, or newly staged, as the post asked. */
     REGISTERED,
-    /** Spent, or staged and to stay so, with the same content. Nothing changes. */
+    /** Spent, or staged and to stay so, with the same content. Or a repeat of one that has been dropped. Nothing changes. */
     KNOWN,
     UNKNOWN_PARENT,
     /** Not one above its parent. */
     WRONG_HEIGHT,
     /** A known hash with other content. */
     CONFLICTING_BLOCK,
-    /** It would replace a final block, unless it is an old block that only the replicas remember. */
+    /** It would replace a final or finalized block, unless it is an old block that only the replicas remember. */
     FORK_TOO_DEEP,
     /** The fleet is too far behind; the same block will be accepted once the tip has moved. */
     TOO_FAR_AHEAD,

@@ -6,8 +6,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
 import tipfleet.protocol.Timing;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
@@ -34,6 +32,7 @@ public final class Coordinator {
     private final RosterSubscribers gateways = new RosterSubscribers(log);
     private final ServedTip served;
     private final Feeds feeds;
+    private final PostCommands posts;
     private @Nullable Long electedIn;
     private @Nullable Leader leader;
 
@@ -42,11 +41,13 @@ public final class Coordinator {
         this.effects = effects;
         this.served = new ServedTip(log, effects);
         this.feeds = new Feeds(effects);
+        this.posts = new PostCommands(policy.maxAhead());
     }
 
     /** Takes each committed command, in the log's order. */
     public void committed(Command command, long now) {
         Outcome outcome = log.apply(command, now);
+        posts.committed(command);
         served.advance();
         gateways.advance();
         if (electedIn == null) {
@@ -166,11 +167,11 @@ public final class Coordinator {
             case FromFeed.Subscribe subscribe ->
                 feeds.subscribe(leader.term(), link, subscribe, log.chain(), served.epoch(), now);
             case FromFeed.Heartbeat heartbeat -> feeds.heartbeat(leader.term(), link, heartbeat, log.chain(), now);
-            case FromFeed.Register(BlockInfo block, Placement placement) -> {
-                feeds.registering(link, block, now);
-                long room =
-                        placement.staged() ? Feeds.stagingRoom(leader.fleet().members()) : 0;
-                effects.propose(leader.term(), new Command.RegisterBlock(block, placement, policy.maxAhead(), room));
+            case FromFeed.Register post -> {
+                feeds.registering(link, post.block(), now);
+                effects.propose(
+                        leader.term(),
+                        posts.command(post, log.chain(), leader.fleet().members()));
             }
         }
         leader.advance(now);

@@ -1,6 +1,5 @@
 package tipfleet.protocol.leader;
 
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,7 +9,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
-import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -117,21 +115,6 @@ final class Feeds {
         }
     }
 
-    /**
-     * The bytes that a run of staged blocks may take. Every serving replica must hold the whole run beside its usual
-     * blocks, so this is a tenth of the smallest budget: 32 full-size blocks of 7.5 GB.
-     */
-    static long stagingRoom(Collection<Member> replicas) {
-        long room = Long.MAX_VALUE;
-        for (Member replica : replicas) {
-            NodeReport report = replica.nodeReport;
-            if (replica.state == ReplicaState.SERVING && report != null && report.diskBudgetBytes() > 0) {
-                room = Math.min(room, report.diskBudgetBytes() / 10);
-            }
-        }
-        return room;
-    }
-
     /** Stops counting the silent. */
     void advance(long now) {
         for (Subscriber feed : subscribers.values()) {
@@ -153,7 +136,15 @@ final class Feeds {
         }
         if (command instanceof Command.RegisterBlock register) {
             Verdict verdict = outcome instanceof Outcome.NotRegistered refused ? refused.verdict() : Verdict.REGISTERED;
-            links.forEach(link -> link.send(new ToFeed.Judged(term, register.block(), register.placement(), verdict)));
+            boolean roomUnknown = verdict == Verdict.TOO_MANY_STAGED && register.maxStagedBytes() == 0;
+            ToFeed judged = new ToFeed.Judged(
+                    term,
+                    register.block(),
+                    register.placement(),
+                    roomUnknown ? Verdict.TOO_FAR_AHEAD : verdict,
+                    register.request(),
+                    roomUnknown);
+            links.forEach(link -> link.send(judged));
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.roster.RosterEntry;
 
 /**
@@ -17,14 +18,27 @@ public sealed interface Command {
     /** A leader's first entry. It acts only when this has been applied, and with it everything earlier. */
     record BeginTerm(long term) implements Command {}
 
-    /** A post. One that 0.4.0 logged has no placement, and asked for the head. */
-    record RegisterBlock(BlockInfo block, Placement placement, int maxAhead, long maxStagedBytes) implements Command {
+    /**
+     * A post. One that 0.4.0 logged has no placement, and asked for the head.
+     *
+     * @param maxStagedBytes 0 if the leader did not know how much room the replicas have
+     * @param edition of {@link PostRules}
+     * @param request the feed's number for it, or 0
+     */
+    record RegisterBlock(
+            BlockInfo block, Placement placement, int maxAhead, long maxStagedBytes, int edition, long request)
+            implements Command {
         public RegisterBlock {
             placement = Objects.requireNonNullElse(placement, Placement.HEAD);
         }
 
+        /** A post of release 0.4.0. */
         public RegisterBlock(BlockInfo block, int maxAhead) {
-            this(block, Placement.HEAD, maxAhead, 0);
+            this(block, Placement.HEAD, maxAhead, 0, 0, 0);
+        }
+
+        public PostRules rules() {
+            return new PostRules(maxAhead, maxStagedBytes, edition);
         }
     }
 

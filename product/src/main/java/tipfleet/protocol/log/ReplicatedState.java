@@ -33,7 +33,8 @@ public final class ReplicatedState {
     /**
      * The state as a value.
      *
-     * @param tooDeepFork the last block refused as too deep a fork, if none has been registered since
+     * @param tooDeepFork the last block that the ledger was said to stand on and the tip cannot reach, if none has been
+     *     registered since
      */
     public record Snapshot(
             long term,
@@ -127,16 +128,13 @@ public final class ReplicatedState {
     }
 
     private boolean isCurrent(Command.ChooseTip choice) {
-        return choice.term() == term
-                && choice.lastFork() == chain.lastFork()
-                && chain.successors().stream()
-                        .anyMatch(entry -> entry.hash().equals(choice.move().block()));
+        return choice.term() == term && choice.lastFork() == chain.lastFork() && chain.allows(choice.move());
     }
 
     private Outcome register(Command.RegisterBlock register) {
         Placement placement = register.placement();
-        Verdict verdict =
-                new PostRules(register.maxAhead(), register.maxStagedBytes()).judge(chain, register.block(), placement);
+        PostRules rules = register.rules();
+        Verdict verdict = rules.judge(chain, register.block(), placement);
         if (verdict == Verdict.REGISTERED) {
             tooDeepFork = null;
             return advance(
@@ -144,8 +142,11 @@ public final class ReplicatedState {
                             ? new ChainEvent.BlockStaged(register.block(), placement.finality())
                             : new ChainEvent.BlockRegistered(register.block(), placement.finality()));
         }
-        if (verdict == Verdict.FORK_TOO_DEEP) {
+        boolean known = verdict == Verdict.KNOWN;
+        if (verdict == Verdict.FORK_TOO_DEEP || (known && rules.isReturn(chain, register.block(), placement))) {
             tooDeepFork = register.block();
+        } else if (known && rules.confirmsHead(chain, register.block(), placement)) {
+            tooDeepFork = null;
         }
         return new Outcome.NotRegistered(verdict);
     }

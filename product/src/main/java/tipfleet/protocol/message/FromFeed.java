@@ -23,8 +23,16 @@ public sealed interface FromFeed {
         }
     }
 
-    /** Safe to repeat. It goes unanswered if the leader changes. */
-    record Register(BlockInfo block, Placement placement) implements FromFeed {
+    /**
+     * Safe to repeat. It goes unanswered if the leader changes.
+     *
+     * @param request drawn for each message, since equal posts may get different verdicts; or 0
+     */
+    record Register(BlockInfo block, Placement placement, long request) implements FromFeed {
+        public Register(BlockInfo block, Placement placement) {
+            this(block, placement, 0);
+        }
+
         public Register(BlockInfo block) {
             this(block, Placement.HEAD);
         }

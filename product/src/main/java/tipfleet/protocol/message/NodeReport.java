@@ -1,7 +1,7 @@
 package tipfleet.protocol.message;
 
 /**
- * What a replica or a feed tells the operator of itself. Nothing in the protocol depends on it.
+ * What a replica or a feed tells the operator of itself. Only the room for staged blocks depends on it.
  *
  * @param diskBudgetBytes 0 if it has none
  * @param unarchivedBlocks served blocks that it must keep until the archive has them

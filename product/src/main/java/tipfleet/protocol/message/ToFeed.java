@@ -18,8 +18,15 @@ public sealed interface ToFeed {
     /** The chain's tip is only chosen. It is served once {@code servedEpoch} reaches it, which an empty update may say. */
     record ChainChanged(long term, ChainUpdate update, long servedEpoch) implements ToFeed {}
 
-    /** The committed outcome of a registration. It follows the update that it caused. */
-    record Judged(long term, BlockInfo block, Placement placement, Verdict verdict) implements ToFeed {}
+    /**
+     * The committed outcome of a registration, from any feed. It follows the update that it caused.
+     *
+     * @param request the registration's; 0 from a leader of release 0.5.0
+     * @param roomUnknown whether a block was not staged only because no replica has said how much room it has. The verdict
+     *     is then {@link Verdict#TOO_FAR_AHEAD}, which a feed of any release asks its publisher to retry
+     */
+    record Judged(long term, BlockInfo block, Placement placement, Verdict verdict, long request, boolean roomUnknown)
+            implements ToFeed {}
 
     /** The answer to a heartbeat: the blocks that are staged or that the tip still needs, and that no live feed has. */
     record Missing(long term, long chainVersion, List<Hash> blocks) implements ToFeed {}

@@ -41,6 +41,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     final Seats seats;
     volatile boolean replicaKnowsHistory = true;
     volatile int maxAhead = MAX_AHEAD;
+    volatile long stagingRoom = Long.MAX_VALUE;
     volatile boolean losesAnswers;
     volatile boolean silent;
 
@@ -121,8 +122,8 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                                     .toList()));
                 }
             }
-            case FromFeed.Register(BlockInfo block, Placement placement) -> {
-                Verdict verdict = new PostRules(maxAhead, Long.MAX_VALUE).judge(chain, block, placement);
+            case FromFeed.Register(BlockInfo block, Placement placement, long request) -> {
+                Verdict verdict = new PostRules(maxAhead, stagingRoom).judge(chain, block, placement);
                 if (verdict == Verdict.REGISTERED) {
                     apply(
                             placement.staged()
@@ -130,7 +131,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                                     : new ChainEvent.BlockRegistered(block, placement.finality()));
                 }
                 if (!losesAnswers) {
-                    send(new ToFeed.Judged(term, block, placement, verdict));
+                    send(new ToFeed.Judged(term, block, placement, verdict, request, false));
                 }
             }
         }

@@ -40,7 +40,8 @@ class StoredChainTest {
     void postOfTheLastReleaseAskedForTheHead() {
         Object stored = List.of("RegisterBlock", Map.of("block", block, "maxAhead", 64));
 
-        assertThat(read(stored, Command.class)).isEqualTo(new Command.RegisterBlock(block, Placement.HEAD, 64, 0));
+        assertThat(read(stored, Command.class))
+                .isEqualTo(new Command.RegisterBlock(block, Placement.HEAD, 64, 0, 0, 0));
     }
 
     @Test

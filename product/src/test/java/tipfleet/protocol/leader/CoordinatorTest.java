@@ -28,6 +28,7 @@ import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.Holdings;
+import tipfleet.protocol.message.NodeReport;
 import tipfleet.protocol.message.ToCoordinator;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.protocol.message.ToReplica;
@@ -491,7 +492,7 @@ class CoordinatorTest implements Effects {
                             0,
                             holdings,
                             null,
-                            null,
+                            new NodeReport("test", 0, 0, 0, 0),
                             hello,
                             leaving),
                     now);

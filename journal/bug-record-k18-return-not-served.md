@@ -1,0 +1,12 @@
+# After the ledger returned to an abandoned block, the fleet served the other branch without a warning
+
+Known from the documents, and shown by a model that checked a record of clients' requests. Block A was the tip, then its rival B,
+and then A was posted with `after=B`. B stayed the tip, and no answer said that it was dead.
+
+**What stays.** No block is the tip twice. Clients compare tips by their blocks, so going back to A could not be told from an
+older answer. The tip returns to A's branch with that branch's next new block.
+
+**Fix.** Such a post now raises `Ledger-Lost` and the alarm. No late repeat can do that, since the block that its `after` names is
+never the head again. A new block ends the alarm, and so does a post of the head with `after` set to itself.
+
+**Test.** `PostHistoryTest.aReturnToAnAbandonedBlockRaisesTheAlarmUntilTheLedgerIsBack`.

@@ -1,0 +1,65 @@
+package tipfleet.protocol.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ReplicaState;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.log.Command;
+import tipfleet.protocol.message.FromFeed;
+import tipfleet.protocol.message.NodeReport;
+import tipfleet.protocol.roster.ReplicaAddresses;
+import tipfleet.protocol.roster.RosterEntry;
+
+class PostCommandsTest {
+    private final PostCommands posts = new PostCommands(64);
+    private final GrowingChain chain = new GrowingChain(8);
+    private final BlockInfo first = chain.serve(chain.add(null));
+
+    @Test
+    void whileNoReplicaReportsTheRoomForStagedBlocksIsTheLastThatWasLoggedOrNone() {
+        assertThat(command(Placement.STAGED).maxStagedBytes()).isZero();
+
+        posts.committed(command(
+                Placement.HEAD, replica(ReplicaState.SERVING, 9_000), replica(ReplicaState.CATCHING_UP, 2_000)));
+
+        assertThat(command(Placement.STAGED).maxStagedBytes()).isEqualTo(200);
+        assertThat(command(Placement.STAGED, replica(ReplicaState.GONE, 10)).maxStagedBytes())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aNodeOfTheLastReleaseAlsoRefusesAForkOfAFinalizedBlock() {
+        BlockInfo finalized = chain.childOf(first);
+        chain.offer(finalized, Placement.HEAD.with(new Finality(11L, 11L)));
+        chain.serve(finalized);
+
+        for (Placement placement : List.of(Placement.HEAD, Placement.STAGED)) {
+            Command.RegisterBlock logged = command(placement, replica(ReplicaState.SERVING, 9_000));
+            PostRules old = new PostRules(logged.maxAhead(), logged.maxStagedBytes(), 0);
+
+            assertThat(logged.rules().judge(chain.get(), logged.block(), logged.placement()))
+                    .isEqualTo(Verdict.FORK_TOO_DEEP);
+            assertThat(old.judge(chain.get(), logged.block(), logged.placement()))
+                    .isIn(Verdict.HEAD_MOVED, Verdict.TOO_MANY_STAGED);
+        }
+    }
+
+    private Command.RegisterBlock command(Placement placement, Member... replicas) {
+        return posts.command(new FromFeed.Register(chain.childOf(first), placement), chain.get(), List.of(replicas));
+    }
+
+    private static Member replica(ReplicaState state, long budgetBytes) {
+        Endpoint port = new Endpoint("localhost", 1);
+        Member member = new Member(new RosterEntry("replica", 1, state, new ReplicaAddresses(port, port, port), 0), 0);
+        member.nodeReport = new NodeReport("test", 0, budgetBytes, 0, 0);
+        return member;
+    }
+}

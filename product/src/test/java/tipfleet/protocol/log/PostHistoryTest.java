@@ -1,0 +1,253 @@
+package tipfleet.protocol.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Hash;
+
+/** What earlier posts and tips mean for a later post, in the log of this release and in that of 0.5.0. */
+class PostHistoryTest {
+    private static final int WINDOW = 8;
+    private static final Hash ZERO = new Hash(0, 0, 0, 0);
+
+    private final GrowingChain blocks = new GrowingChain(WINDOW);
+    private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+    private int edition = PostRules.EDITION;
+
+    @Test
+    void finalizedStaysWhenAForkReplacesTheBlockThatBroughtIt() {
+        List<BlockInfo> line = serveLine(5);
+        serve(blocks.childOf(line.getLast()), marks(13, 12));
+
+        serve(blocks.childOf(line.getLast()), Placement.HEAD);
+
+        assertThat(chain().tip().finality().finalized()).isEqualTo(12);
+    }
+
+    @Test
+    void finalizedStaysWhenAChildGivesALowerOneAndSafeIsNeverBelowIt() {
+        BlockInfo marked = serve(blocks.childOf(serveLine(5).getLast()), marks(14, 13));
+
+        serve(blocks.childOf(marked), marks(11, 10));
+
+        assertThat(chain().tip().finality()).isEqualTo(new Finality(13L, 13L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 15})
+    void noForkReplacesAFinalizedBlockEvenIfItWasStagedBefore(int finalized) {
+        List<BlockInfo> line = serveLine(5);
+        BlockInfo below = line.get(finalized - 11);
+        BlockInfo staged = blocks.childOf(below);
+        post(staged, Placement.STAGED);
+        line.add(serve(blocks.childOf(line.getLast()), marks(finalized, finalized)));
+
+        assertThat(List.of(
+                        post(blocks.childOf(below), Placement.HEAD),
+                        post(blocks.childOf(below), Placement.STAGED),
+                        post(staged, Placement.HEAD),
+                        post(blocks.childOf(staged), Placement.HEAD)))
+                .containsOnly(Verdict.FORK_TOO_DEEP);
+        assertThat(post(blocks.childOf(line.get(finalized - 10)), Placement.HEAD))
+                .isEqualTo(Verdict.REGISTERED);
+    }
+
+    @Test
+    void aLogOfTheLastReleaseKeepsItsForksAndItsMarks() {
+        edition = 0;
+        List<BlockInfo> line = serveLine(5);
+        serve(blocks.childOf(line.getLast()), marks(13, 13));
+        BlockInfo rival = blocks.childOf(line.getFirst());
+
+        assertThat(post(rival, Placement.HEAD)).isEqualTo(Verdict.REGISTERED);
+        choose(new ChainEvent.TipMoved(rival.hash(), chain().tip().finalHeight(), 0, null));
+
+        assertThat(chain().tip().block()).isEqualTo(rival);
+        assertThat(chain().tip().finality()).isEqualTo(Finality.NONE);
+    }
+
+    @Test
+    void aBlockThatWasStagedAtAnotherHeightThanTheFirstHeadsCannotBecomeTheHead() {
+        BlockInfo trial = blocks.block(1, ZERO);
+        post(trial, Placement.STAGED);
+        serve(blocks.block(1_000, ZERO), Placement.HEAD);
+
+        assertThat(post(trial, Placement.HEAD)).isEqualTo(Verdict.WRONG_HEIGHT);
+        assertThat(post(blocks.childOf(trial), Placement.HEAD)).isEqualTo(Verdict.WRONG_HEIGHT);
+    }
+
+    @Test
+    void aLogInWhichSuchABlockWasChosenOpensAndGoesOn() {
+        edition = 0;
+        BlockInfo trial = blocks.block(1, ZERO);
+        post(trial, Placement.STAGED);
+        BlockInfo first = serve(blocks.block(1_000, ZERO), Placement.HEAD);
+        post(trial, Placement.HEAD);
+
+        assertThat(choose(chain().moveTip(trial.hash(), WINDOW, 0))).isEqualTo(new Outcome.Ignored());
+
+        assertThat(chain().successors()).isEmpty();
+        assertThat(serve(blocks.childOf(first), Placement.HEAD))
+                .isEqualTo(chain().tip().block());
+    }
+
+    @Test
+    void aLateRepeatOfABlockThatWasNeverServedRaisesNoAlarmButItsChildDoes() {
+        BlockInfo first = serveLine(1).getFirst();
+        BlockInfo loser = blocks.childOf(first);
+        BlockInfo losersChild = blocks.childOf(loser);
+        BlockInfo staged = blocks.childOf(first);
+        post(loser, Placement.HEAD);
+        post(losersChild, Placement.HEAD);
+        post(staged, Placement.STAGED);
+        BlockInfo head = first;
+        for (int i = 0; i <= WINDOW; i++) {
+            head = serve(blocks.childOf(head), Placement.HEAD);
+        }
+        assertThat(chain().known(loser.hash())).isNull();
+
+        assertThat(List.of(
+                        post(loser, Placement.HEAD.onlyAfter(first.hash())),
+                        post(losersChild, Placement.HEAD),
+                        post(staged, Placement.STAGED)))
+                .containsOnly(Verdict.KNOWN);
+        assertThat(state.tooDeepFork()).isNull();
+
+        assertThat(post(staged, Placement.HEAD)).isEqualTo(Verdict.FORK_TOO_DEEP);
+        assertThat(post(blocks.childOf(losersChild), Placement.HEAD)).isEqualTo(Verdict.FORK_TOO_DEEP);
+    }
+
+    @Test
+    void aReturnToAnAbandonedBlockRaisesTheAlarmUntilTheLedgerIsBack() {
+        BlockInfo first = serveLine(1).getFirst();
+        BlockInfo left = serve(blocks.childOf(first), Placement.HEAD.onlyAfter(first.hash()));
+        BlockInfo head = serve(blocks.childOf(first), Placement.HEAD.onlyAfter(left.hash()));
+        Placement fromHead = Placement.HEAD.onlyAfter(head.hash());
+        post(left, Placement.HEAD.onlyAfter(first.hash()));
+        post(left, Placement.HEAD);
+        post(left, Placement.STAGED.onlyAfter(head.hash()));
+        post(first, fromHead);
+        assertThat(state.tooDeepFork()).as("late repeats say nothing").isNull();
+
+        assertThat(post(left, fromHead)).isEqualTo(Verdict.KNOWN);
+        post(head, Placement.HEAD.onlyAfter(left.hash()));
+        assertThat(state.tooDeepFork()).isEqualTo(left);
+
+        post(head, fromHead);
+        assertThat(state.tooDeepFork()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, PostRules.EDITION})
+    void noLogThrowsAndUnderTodaysRulesAFinalizedBlockStays(int ofEdition) {
+        edition = ofEdition;
+        int tipsAfterAMark = 0;
+        for (int seed = 0; seed < 300; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+            List<BlockInfo> made = new ArrayList<>();
+            Hash finalized = null;
+            for (int step = 0; step < 80; step++) {
+                postAtRandom(made, random);
+                List<Registered> branch = chain().headBranch();
+                if (!branch.isEmpty() && random.nextBoolean()) {
+                    Long before = chain().tip() == null
+                            ? null
+                            : chain().tip().finality().finalized();
+                    Hash next = branch.get(random.nextInt(branch.size())).hash();
+                    boolean moved = choose(chain().moveTip(next, WINDOW, 0)) instanceof Outcome.ChainAdvanced;
+                    if (moved && edition > 0) {
+                        Long after = chain().tip().finality().finalized();
+                        assertThat(before == null || after >= before)
+                                .as("seed %d", seed)
+                                .isTrue();
+                        assertThat(finalized == null || isOnTipsChain(finalized))
+                                .as("seed %d", seed)
+                                .isTrue();
+                        finalized = after == null ? null : onTipsBranchAt(after);
+                    }
+                    tipsAfterAMark += moved && before != null ? 1 : 0;
+                }
+            }
+        }
+        assertThat(tipsAfterAMark).isGreaterThan(300);
+    }
+
+    private void postAtRandom(List<BlockInfo> made, SplittableRandom random) {
+        BlockInfo recent = made.isEmpty() ? null : made.get(Math.max(0, made.size() - 1 - random.nextInt(4)));
+        BlockInfo block = switch (made.size() < 3 ? 0 : random.nextInt(1, 5)) {
+            case 0 -> blocks.block(10 + 20 * random.nextInt(3), ZERO);
+            case 1 -> made.get(random.nextInt(made.size()));
+            case 2 ->
+                blocks.childOf(chain().head() == null ? recent : chain().head().block());
+            default -> blocks.childOf(recent);
+        };
+        made.add(block);
+        long mark = block.height() - random.nextInt(6);
+        post(
+                block,
+                new Placement(
+                        random.nextInt(3) == 0, null, random.nextBoolean() ? Finality.NONE : new Finality(mark, mark)));
+    }
+
+    private Hash onTipsBranchAt(long height) {
+        return chain().tipBranch().stream()
+                .filter(entry -> entry.height() == height)
+                .map(Registered::hash)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isOnTipsChain(Hash hash) {
+        return chain().tipBranch().stream().anyMatch(entry -> entry.hash().equals(hash))
+                || chain().recentSettled().stream()
+                        .anyMatch(entry ->
+                                !entry.abandoned() && entry.block().hash().equals(hash));
+    }
+
+    /** The first has height 10. */
+    private List<BlockInfo> serveLine(int count) {
+        List<BlockInfo> line = new ArrayList<>(List.of(serve(blocks.block(10, ZERO), Placement.HEAD)));
+        while (line.size() < count) {
+            line.add(serve(blocks.childOf(line.getLast()), Placement.HEAD));
+        }
+        return line;
+    }
+
+    private BlockInfo serve(BlockInfo block, Placement placement) {
+        assertThat(post(block, placement)).isEqualTo(Verdict.REGISTERED);
+        assertThat(choose(chain().moveTip(block.hash(), WINDOW, 0))).isInstanceOf(Outcome.ChainAdvanced.class);
+        return block;
+    }
+
+    private Verdict post(BlockInfo block, Placement placement) {
+        Outcome outcome = state.apply(new Command.RegisterBlock(block, placement, 64, Long.MAX_VALUE, edition, 0));
+        return outcome instanceof Outcome.NotRegistered(Verdict verdict) ? verdict : Verdict.REGISTERED;
+    }
+
+    private Outcome choose(ChainEvent.TipMoved move) {
+        return state.apply(new Command.ChooseTip(0, chain().lastFork(), move));
+    }
+
+    private Chain chain() {
+        return state.chain();
+    }
+
+    private static Placement marks(long safe, long finalized) {
+        return Placement.HEAD.with(new Finality(safe, finalized));
+    }
+}
