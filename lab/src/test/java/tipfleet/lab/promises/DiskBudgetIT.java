@@ -1,5 +1,6 @@
 package tipfleet.lab.promises;
 
+import tipfleet.protocol.replica.Confirmation.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -50,10 +51,14 @@ class DiskBudgetIT {
             }
             fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
             assertEveryAnswerIsRight(fleet);
-            // A replica that is late with a block is benched or catching up, and refuses, as P3 says.
-            assertThat(UpFleet.eventually(() -> firstBlockOverRpc(fleet), body -> !body.contains("retry on another")))
+            assertThat(await().atMost(Http.PATIENCE).until(() -> firstBlockOverRpc(fleet), body -> !isLate(body)))
                     .isEqualTo(firstBlock);
         }
+    }
+
+    /** A replica that is late with a block refuses, as P3 says. No other refusal or failure is asked again. */
+    private static boolean isLate(String body) {
+        return body.contains(Refusal.CATCHING_UP.message()) || body.contains(Refusal.BENCHED.message());
     }
 
     private static void assertEveryAnswerIsRight(UpFleet fleet) throws IOException, InterruptedException {
