@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 
 /** Runs {@code ./tipfleet} as a user would. */
 final class Launcher {
+    static final Path HOME = Path.of(System.getProperty("tipfleet.home"));
+
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     /** How a command ended. */
@@ -17,7 +19,11 @@ final class Launcher {
     private Launcher() {}
 
     static ProcessBuilder command(Object... arguments) {
-        Path launcher = Path.of(System.getProperty("tipfleet.home"), "tipfleet");
+        return commandAt(HOME, arguments);
+    }
+
+    static ProcessBuilder commandAt(Path home, Object... arguments) {
+        Path launcher = home.resolve("tipfleet");
         return new ProcessBuilder(Stream.concat(Stream.of(launcher), Arrays.stream(arguments))
                 .map(Object::toString)
                 .toList());

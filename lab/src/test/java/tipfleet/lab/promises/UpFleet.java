@@ -32,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class UpFleet implements AutoCloseable {
     private static final int PORTS = 40;
 
+    private final Path home;
     private final Path directory;
     private final List<Object> command = new ArrayList<>();
     private final Map<String, ProcessHandle> processes = new HashMap<>();
@@ -39,9 +40,15 @@ final class UpFleet implements AutoCloseable {
     private JsonNode file;
 
     UpFleet(Path directory, Object... options) throws IOException {
+        this(Launcher.HOME, directory, List.of(options));
+    }
+
+    /** A fleet of the release that is installed at {@code home}. */
+    UpFleet(Path home, Path directory, List<Object> options) throws IOException {
+        this.home = home;
         this.directory = directory;
         command.addAll(List.of("up", "--dir", directory, "--base-port", FreePorts.findRange(PORTS)));
-        command.addAll(List.of(options));
+        command.addAll(options);
         up();
     }
 
@@ -50,7 +57,7 @@ final class UpFleet implements AutoCloseable {
         Path fleetFile = directory.resolve("fleet.json");
         Path output = directory.resolveSibling(directory.getFileName() + ".out");
         Files.deleteIfExists(fleetFile);
-        up = Launcher.command(command.toArray())
+        up = Launcher.commandAt(home, command.toArray())
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
@@ -291,6 +298,23 @@ final class UpFleet implements AutoCloseable {
 
     void wipe(String id) throws IOException, InterruptedException {
         shell("rm -r \"$0\" && mkdir \"$0\"", data(id));
+    }
+
+    /** Starts every node, all of which are down, on an empty folder, and gives the command that the coordinator then asks for. */
+    void restoreFromTheArchive() throws IOException, InterruptedException {
+        restoreFromTheArchive(_ -> {});
+    }
+
+    void restoreFromTheArchive(Consumer<ProcessBuilder> adjust) throws IOException, InterruptedException {
+        for (String node : ids()) {
+            if (Files.exists(data(node))) {
+                wipe(node);
+            }
+            restart(node, adjust);
+        }
+        awaitView("coordinator-0", view -> view.path("alarms").toString().contains("tipfleet restore"));
+        Launcher.Result restore = run("restore");
+        assertThat(restore.status()).as(restore.err()).isZero();
     }
 
     /** Copies the data of a node that is down, and returns the copy. */

@@ -20,8 +20,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A fleet that release 0.4.0 wrote, taken through the changelog's steps. */
 class UpgradeIT {
-    private static final Path GOLDEN = Path.of("lab/src/test/resources/release-0.4.0/fleet.tar.gz");
-
     /** Blocks this small are sealed 256 at a time. Until then, the order of the oldest is only on the replicas' disks. */
     private static final int BLOCKS_TO_FILL_A_SEGMENT = 110;
 
@@ -33,9 +31,9 @@ class UpgradeIT {
 
     @BeforeEach
     void unpack() throws Exception {
-        unpackInto(directory);
-        blocks = lines("blocks.jsonl");
-        answers = lines("answers.jsonl");
+        GoldenFleet golden = GoldenFleet.unpack("0.4.0", directory);
+        blocks = golden.blocks();
+        answers = golden.answers();
     }
 
     @Test
@@ -53,16 +51,7 @@ class UpgradeIT {
                     blocks.stream().map(block -> block.path("hash").asString()).toList());
             archive.awaitSealedHistory();
             fleet.ids().forEach(fleet::kill);
-            for (String node : fleet.ids()) {
-                if (Files.exists(fleet.data(node))) {
-                    fleet.wipe(node);
-                }
-                fleet.restart(node);
-            }
-            fleet.awaitView(
-                    "coordinator-0", view -> view.path("alarms").toString().contains("tipfleet restore"));
-            Launcher.Result restore = fleet.run("restore");
-            assertThat(restore.status()).as(restore.err()).isZero();
+            fleet.restoreFromTheArchive();
 
             assertThat(fleet.query("replica-0", "/v1/tip").json().at("/block/hash"))
                     .isEqualTo(tip.path("hash"));
@@ -85,8 +74,7 @@ class UpgradeIT {
         try (fleet) {
             // That start was only to learn the nodes' commands.
             fleet.ids().forEach(fleet::kill);
-            Path pristine = unpackInto(Files.createDirectory(directory.resolve("again")))
-                    .resolve("fleet");
+            Path pristine = GoldenFleet.unpack("0.4.0", Files.createDirectory(directory.resolve("again"))).folder();
             new ArchiveFolder(fleet).empty();
             for (String node : fleet.ids()) {
                 if (Files.exists(pristine.resolve(node))) {
@@ -181,19 +169,5 @@ class UpgradeIT {
             index++;
         }
         return blocks.get(index);
-    }
-
-    private List<JsonNode> lines(String file) throws IOException {
-        return Files.readAllLines(directory.resolve(file)).stream()
-                .map(Http.JSON::readTree)
-                .collect(Collectors.toCollection(ArrayList::new));
-    }
-
-    private static Path unpackInto(Path folder) throws Exception {
-        Process tar = new ProcessBuilder("tar", "-xzf", GOLDEN.toString(), "-C", folder.toString())
-                .inheritIO()
-                .start();
-        assertThat(tar.waitFor()).isZero();
-        return folder;
     }
 }

@@ -1,0 +1,105 @@
+package tipfleet.lab.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.lab.check.CheckReport;
+import tipfleet.lab.promises.HandLedger.Block;
+import tipfleet.lab.record.Publication;
+
+/** Release 0.5.0, built from this repository's history, is replaced one node at a time while blocks come and clients read. */
+@Tag("long")
+class RollingUpgradeIT {
+    private static final String RELEASE = "eafd789";
+    private static final String HOME = Launcher.HOME.toString();
+
+    /** Enough for a segment to be sealed while the two releases run together. */
+    private static final int BLOCKS_AFTER_EACH_NODE = 45;
+
+    @TempDir
+    private static Path released;
+
+    private final HandLedger ledger = new HandLedger();
+
+    private UpFleet fleet;
+    private Readers readers;
+
+    @BeforeAll
+    static void buildTheRelease() throws Exception {
+        String script = "git -C \"$0\" archive " + RELEASE + " | tar -x && ./tipfleet --version";
+        Launcher.Result build = Launcher.run(new ProcessBuilder("sh", "-c", script, HOME).directory(released.toFile()));
+        assertThat(build.out()).as(build.err()).contains("0.5.0");
+    }
+
+    /** The clients ask the one gateway, so that is replaced while they are not at work. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noPromiseIsBrokenInEitherOrder(boolean frontsFirst, @TempDir Path directory) throws Exception {
+        try (var running = new UpFleet(released, directory.resolve("fleet"), List.of("--replicas", 3, "--ledger", "none"));
+                var reading = new Readers(directory.resolve("record"), List.of(running.url("gateway-0")), ledger)) {
+            fleet = running;
+            readers = reading;
+            Block tip = publish(ledger.first(0), "?wait=tip");
+            fleet.ids("replica").forEach(replica -> fleet.query(replica, "/v1/tip"));
+            if (frontsFirst) {
+                upgrade("gateway-0");
+            }
+            fleet.query("gateway-0", "/v1/tip");
+            readers.start();
+            List<String> roles = List.of("replica", "feed", "coordinator");
+            for (String role : frontsFirst ? roles : roles.reversed()) {
+                for (String node : fleet.ids(role)) {
+                    upgrade(node);
+                    tip = growAndFork(tip);
+                }
+            }
+            CheckReport report = readers.stopAndCheck();
+            assertThat(report.anyBroken()).as(report.toString()).isFalse();
+
+            upgrade("gateway-0");
+            new ArchiveFolder(fleet).awaitBlocks(tip);
+            new ArchiveFolder(fleet).awaitSealedHistory();
+            fleet.ids().forEach(fleet::kill);
+            fleet.restoreFromTheArchive(this::ofThisRelease);
+            assertThat(fleet.query("replica-0", "/v1/tip").at("/block/hash")).isEqualTo(tip.hash());
+            assertThat(fleet.export("--chain", tip.hash()).out().lines().count())
+                    .isEqualTo(tip.height() + 1);
+        }
+    }
+
+    private void upgrade(String node) throws Exception {
+        fleet.terminate(node);
+        fleet.restart(node, this::ofThisRelease);
+        UpFleet.eventually(
+                () -> Http.get(fleet.url(node).resolve("/health/ready")).status(), status -> status == 200);
+    }
+
+    private void ofThisRelease(ProcessBuilder node) {
+        node.command().replaceAll(word -> word.replace(released.toString(), HOME));
+    }
+
+    private Block growAndFork(Block from) {
+        Block tip = from;
+        for (int i = 1; i <= BLOCKS_AFTER_EACH_NODE; i++) {
+            tip = publish(ledger.after(tip), i == BLOCKS_AFTER_EACH_NODE ? "?wait=tip" : "");
+        }
+        Block staged = publish(ledger.after(tip.ancestor(2)), "?head=false");
+        tip = publish(ledger.after(staged), "?wait=tip");
+        readers.awaitAnswers(20);
+        return tip;
+    }
+
+    private Block publish(Block block, String query) {
+        readers.note(block, Publication.Stage.OFFERED);
+        Http reply = fleet.offer(query, block);
+        assertThat(reply.status()).as(reply.text()).isEqualTo(202);
+        readers.note(block, Publication.Stage.ACCEPTED);
+        return block;
+    }
+}

@@ -1,0 +1,103 @@
+package tipfleet.lab.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.runtime.os.Folders;
+import tools.jackson.databind.JsonNode;
+
+/** The folders, the archive and a backup that release 0.5.0 wrote, with sealed and merged history. */
+class UpgradeFrom050IT {
+    private static final int BACKED_UP_HEIGHT = 292;
+
+    @TempDir
+    private Path directory;
+
+    private GoldenFleet golden;
+
+    @BeforeEach
+    void unpack() throws Exception {
+        golden = GoldenFleet.unpack("0.5.0", directory);
+    }
+
+    @Test
+    void theFoldersOpenWholeAndTheArchiveAloneGivesTheSameAnswers() throws Exception {
+        try (UpFleet fleet = up()) {
+            fleet.ids("replica").forEach(replica -> assertGivesTheRecordedAnswers(fleet, replica));
+
+            fleet.ids().forEach(fleet::kill);
+            fleet.restoreFromTheArchive();
+
+            assertGivesTheRecordedAnswers(fleet, "replica-0");
+            assertExportsAllUpTo(fleet, golden.blocks().getLast());
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void aBackupIsRestoredAndTakesTheLaterBlocksAgain() throws Exception {
+        try (UpFleet fleet = up()) {
+            fleet.ids().forEach(fleet::kill);
+            Folders.delete(golden.folder().resolve("archive"));
+            Files.move(directory.resolve("backup"), golden.folder().resolve("archive"));
+            fleet.restoreFromTheArchive();
+
+            JsonNode tip = fleet.query("replica-0", "/v1/tip").json().path("block");
+            assertThat(tip.path("height").asInt()).isEqualTo(BACKED_UP_HEIGHT);
+            List<JsonNode> later = golden.blocks().stream()
+                    .dropWhile(block -> !block.path("hash").equals(tip.path("hash")))
+                    .toList();
+            assertExportsAllUpTo(fleet, later.getFirst());
+            for (JsonNode block : later) {
+                long height = block.path("height").asLong();
+                String query = "?wait=tip&safe=%d&finalized=%d".formatted(height - 20, height - 40);
+                assertThat(fleet.offer(query, block).status()).isEqualTo(202);
+            }
+
+            assertGivesTheRecordedAnswers(fleet, "replica-1");
+        }
+    }
+
+    private UpFleet up() throws Exception {
+        return new UpFleet(golden.folder(), "--replicas", 2, "--ledger", "none");
+    }
+
+    private void assertGivesTheRecordedAnswers(UpFleet fleet, String replica) {
+        for (JsonNode recorded : golden.answers()) {
+            String path = recorded.path("path").asString();
+            assertThat(fleet.query(replica, path))
+                    .as(path)
+                    .hasToString(recorded.path("status") + " "
+                            + recorded.path("body").asString());
+        }
+    }
+
+    /** The chain as a whole, and one tip that was abandoned long before. */
+    private void assertExportsAllUpTo(UpFleet fleet, JsonNode tip) throws Exception {
+        List<JsonNode> chain = new ArrayList<>(List.of(tip));
+        for (JsonNode block : golden.blocks().reversed()) {
+            if (block.path("hash").equals(chain.getFirst().path("parent"))) {
+                chain.addFirst(block);
+            }
+        }
+        JsonNode abandoned = golden.blocks().stream()
+                .filter(block -> !chain.contains(block))
+                .findFirst()
+                .orElseThrow();
+
+        Launcher.Result exported = fleet.export("--chain", tip.path("hash").asString());
+        assertThat(exported.out().lines().map(Http.JSON::readTree).toList().equals(chain))
+                .as("the exported chain is the published one; " + exported.err())
+                .isTrue();
+        assertThat(Http.JSON.readTree(
+                        fleet.export(abandoned.path("hash").asString()).out()))
+                .isEqualTo(abandoned);
+    }
+}
