@@ -1,5 +1,6 @@
 package tipfleet.serving.replica;
 
+import tipfleet.storage.history.DiskBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,9 @@ final class SettleLoop implements AutoCloseable {
 
     /** That checks a disk of 8 GB in about an hour. A large disk is checked faster, so that a pass takes a day at most. */
     private static final long LEAST_SCRUB_BYTES_PER_SECOND = 2_000_000;
+
+    /** A smaller file counts as this much, so that the thread wakes about 30 times a second at most, unless the day is too short. */
+    private static final long LEAST_SCRUBBED_BYTES = 64_000;
 
     private final BlockStore store;
     private final Runnable onProgress;
@@ -66,11 +70,19 @@ final class SettleLoop implements AutoCloseable {
         }
     }
 
+    /** The time from checking a file of that size to checking the next, on a disk that holds so much. */
+    static long scrubRestNanos(long fileBytes, long usedBytes) {
+        double gentle = 1e9 * Math.max(LEAST_SCRUBBED_BYTES, fileBytes) / LEAST_SCRUB_BYTES_PER_SECOND;
+        double shareOfDisk = (double) DiskBudget.onDisk(Math.max(1, fileBytes)) / usedBytes;
+        return (long) Math.min(gentle, shareOfDisk * Duration.ofDays(1).toNanos());
+    }
+
     private void run() {
         try {
             while (!closed) {
                 if (!step()) {
-                    boolean _ = news.tryAcquire(IDLE.toNanos(), TimeUnit.NANOSECONDS);
+                    long untilScrubNanos = trouble == null ? nextScrubNanos - System.nanoTime() : Long.MAX_VALUE;
+                    boolean _ = news.tryAcquire(Math.min(IDLE.toNanos(), untilScrubNanos), TimeUnit.NANOSECONDS);
                 }
                 news.drainPermits();
             }
@@ -89,10 +101,7 @@ final class SettleLoop implements AutoCloseable {
             }
             store.evict();
             if (!progressed && System.nanoTime() - nextScrubNanos > 0) {
-                long rate = Math.max(
-                        LEAST_SCRUB_BYTES_PER_SECOND,
-                        store.usage().usedBytes() / Duration.ofDays(1).toSeconds());
-                nextScrubNanos = System.nanoTime() + store.scrub() * 1_000_000_000 / rate;
+                nextScrubNanos = System.nanoTime() + scrubRestNanos(store.scrub(), store.usage().usedBytes());
             }
             return progressed;
         } catch (IOException e) {
