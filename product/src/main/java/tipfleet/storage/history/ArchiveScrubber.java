@@ -1,5 +1,11 @@
 package tipfleet.storage.history;
 
+import tipfleet.storage.blockfile.DamagedFileException;
+import java.util.function.Function;
+import tipfleet.storage.run.SettledRecord;
+import tipfleet.protocol.chain.Settled;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,7 +63,10 @@ final class ArchiveScrubber {
     private final Supplier<Catalog> catalog;
     private final Supplier<Duties> duties;
     private Iterator<Check> pass = Collections.emptyIterator();
-    private @Nullable Check unfinished;
+
+    /** The checks that come before the rest of the pass. */
+    private final Deque<Check> due = new ArrayDeque<>();
+
     private long nextNanos;
     private long nextSuspectBlockNanos;
     private final Map<BlockInfo, Long> suspectsCheckedNanos = new HashMap<>();
@@ -96,8 +105,8 @@ final class ArchiveScrubber {
         if (now - nextNanos < 0) {
             return TaskStep.IDLE;
         }
-        pass = unfinished != null || pass.hasNext() ? pass : newPass(catalog.get(), now);
-        Check check = unfinished == null && pass.hasNext() ? pass.next() : unfinished;
+        pass = !due.isEmpty() || pass.hasNext() ? pass : newPass(catalog.get(), now);
+        Check check = due.isEmpty() && pass.hasNext() ? pass.next() : due.poll();
         if (check == null) {
             nextNanos = now + tools.timing().patience().toNanos();
             return TaskStep.IDLE;
@@ -111,9 +120,7 @@ final class ArchiveScrubber {
 
     /** The rest after an object of that size. It shortens as objects grow in number, whatever their sizes. */
     static long restNanos(long bytes, Catalog sealed, int fleetSize) {
-        long objects = sealed.topHeight()
-                - sealed.firstHeight()
-                + 1
+        long objects = sealed.settledCount()
                 + sealed.runs().stream()
                         .mapToLong(each -> each.run().partCount())
                         .sum();
@@ -123,11 +130,10 @@ final class ArchiveScrubber {
 
     /** A check that an outage or a full disk cuts short is the next one again, so that the pass leaves nothing out. */
     private Checked finish(Check check) throws IOException {
-        unfinished = null;
         try {
             return check.run();
         } catch (ArchiveAwayException | DiskFullException e) {
-            unfinished = check;
+            due.addFirst(check);
             throw e;
         }
     }
@@ -188,7 +194,28 @@ final class ArchiveScrubber {
         Stream<Check> blockFiles = LongStream.rangeClosed(run.first(), run.kind() == RunKind.BLOCKS ? run.last() : -1)
                 .filter(height -> duties.get().turn(height) == 0)
                 .mapToObj(height -> () -> check(blocks.at(height)));
-        return Stream.concat(parts, blockFiles);
+        Stream<Check> abandoned = run.parts()
+                .filter(_ -> run.kind() == RunKind.BLOCKS)
+                .map(part -> () -> queueAbandoned(part, shards));
+        return Stream.of(parts, blockFiles, abandoned).flatMap(Function.identity());
+    }
+
+    /** No height leads to an abandoned tip, so they are taken from the block records. */
+    private Checked queueAbandoned(Part part, Shards shards) throws IOException {
+        List<Check> found = new ArrayList<>();
+        try {
+            tools.archived().reader(part, shards).forEachValue(value -> {
+                Settled entry = SettledRecord.decode(value.array());
+                if (entry != null && entry.abandoned() && duties.get().turn(entry.sequence()) == 0) {
+                    found.add(() -> check(entry.block()));
+                }
+            });
+        } catch (ArchiveAwayException | DamagedFileException e) {
+            // That part's own check tells an outage, which throws again, from a part that is damaged or has been replaced.
+            return check(part, shards);
+        }
+        due.addAll(found);
+        return new Checked(part.toString(), 0, CopyHealth.SOUND);
     }
 
     private Checked check(BlockInfo block) throws IOException {

@@ -111,6 +111,20 @@ class ArchiveDamageTest {
     }
 
     @Test
+    void theScrubReportsTheLossOfAnAbandonedTip() throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, ROOMY);
+        fleet.grow(12);
+        fleet.rest();
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isZero();
+        inflict(Damage.CUT_SHORT, key(fleet.abandoned.getFirst()));
+
+        fleet.rest();
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isPositive();
+    }
+
+    @Test
     void anOutageIsNotDamage() throws IOException {
         fleet = new StoreFleet(folder, 2, 1, SharedHistoryTest.BARE);
         fleet.grow(20);
