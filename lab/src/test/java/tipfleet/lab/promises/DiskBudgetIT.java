@@ -1,6 +1,5 @@
 package tipfleet.lab.promises;
 
-import tipfleet.protocol.replica.Confirmation.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.replica.Confirmation.Refusal;
 
 /** A fleet whose history is several times its replicas' disks, under the load client's checks. */
 @Tag("long")

@@ -41,7 +41,8 @@ class RollingUpgradeIT {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noPromiseIsBrokenInEitherOrder(boolean frontsFirst, @TempDir Path directory) throws Exception {
-        try (var running = new UpFleet(released, directory.resolve("fleet"), List.of("--replicas", 3, "--ledger", "none"));
+        try (var running = new UpFleet(
+                        released, directory.resolve("fleet"), List.of("--replicas", 3, "--ledger", "none"));
                 var reading = new Readers(directory.resolve("record"), List.of(running.url("gateway-0")), ledger)) {
             fleet = running;
             readers = reading;

@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -74,7 +72,8 @@ class UpgradeIT {
         try (fleet) {
             // That start was only to learn the nodes' commands.
             fleet.ids().forEach(fleet::kill);
-            Path pristine = GoldenFleet.unpack("0.4.0", Files.createDirectory(directory.resolve("again"))).folder();
+            Path pristine = GoldenFleet.unpack("0.4.0", Files.createDirectory(directory.resolve("again")))
+                    .folder();
             new ArchiveFolder(fleet).empty();
             for (String node : fleet.ids()) {
                 if (Files.exists(pristine.resolve(node))) {

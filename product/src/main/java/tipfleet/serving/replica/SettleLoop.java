@@ -1,6 +1,5 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.history.DiskBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.store.BlockStore;
 
 /** A background thread that loads the window after a start, applies settled entries, evicts, and scrubs when it is idle. */
@@ -101,7 +101,8 @@ final class SettleLoop implements AutoCloseable {
             }
             store.evict();
             if (!progressed && System.nanoTime() - nextScrubNanos > 0) {
-                nextScrubNanos = System.nanoTime() + scrubRestNanos(store.scrub(), store.usage().usedBytes());
+                nextScrubNanos = System.nanoTime()
+                        + scrubRestNanos(store.scrub(), store.usage().usedBytes());
             }
             return progressed;
         } catch (IOException e) {

@@ -1,21 +1,18 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.blockfile.DamagedFileException;
-import java.util.function.Function;
-import tipfleet.storage.run.SettledRecord;
-import tipfleet.protocol.chain.Settled;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.SettledRecord;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
@@ -194,9 +194,8 @@ final class ArchiveScrubber {
         Stream<Check> blockFiles = LongStream.rangeClosed(run.first(), run.kind() == RunKind.BLOCKS ? run.last() : -1)
                 .filter(height -> duties.get().turn(height) == 0)
                 .mapToObj(height -> () -> check(blocks.at(height)));
-        Stream<Check> abandoned = run.parts()
-                .filter(_ -> run.kind() == RunKind.BLOCKS)
-                .map(part -> () -> queueAbandoned(part, shards));
+        Stream<Check> abandoned =
+                run.parts().filter(_ -> run.kind() == RunKind.BLOCKS).map(part -> () -> queueAbandoned(part, shards));
         return Stream.of(parts, blockFiles, abandoned).flatMap(Function.identity());
     }
 
@@ -211,7 +210,8 @@ final class ArchiveScrubber {
                 }
             });
         } catch (ArchiveAwayException | DamagedFileException e) {
-            // That part's own check tells an outage, which throws again, from a part that is damaged or has been replaced.
+            // That part's own check tells an outage, which throws again, from a part that is damaged or has been
+            // replaced.
             return check(part, shards);
         }
         due.addAll(found);
