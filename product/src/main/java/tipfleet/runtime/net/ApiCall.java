@@ -117,7 +117,8 @@ public final class ApiCall {
 
     void requireWellFormed() {
         if (request.decoderResult().cause() instanceof TooLongFrameException) {
-            throw new ApiException(431, "too_large", "the request line or the headers are over 16 KiB");
+            throw new ApiException(
+                    431, "too_large", "the request line or the headers are over 16 KiB, or there are over 100 headers");
         }
         if (request.decoderResult().isFailure()) {
             throw ApiException.badRequest("the request is not valid HTTP");

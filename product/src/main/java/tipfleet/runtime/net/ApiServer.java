@@ -13,6 +13,8 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,10 @@ public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final String BEARER = "Bearer ";
     private static final int MAX_CONNECTIONS = 4096;
+
+    /** On a port that takes callers without certificates. Each can make the node hold about a third of a megabyte. */
+    private static final int MAX_STRANGERS = 512;
+
     private static final Duration LAST_CALLS = Duration.ofSeconds(1);
 
     /** Answers a call, or throws {@link ApiException}. */
@@ -60,6 +66,10 @@ public final class ApiServer implements AutoCloseable {
     private final Set<CredentialRole> usualCallers;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final ChannelGroup connections = new DefaultChannelGroup(Transport.apiLoop(), true);
+
+    /** The connections that have shown no credentials yet, oldest first. */
+    private final Set<Channel> strangers = Collections.synchronizedSet(new LinkedHashSet<>());
+
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     /** A running call holds one permit. */
     private final Semaphore calls = new Semaphore(Integer.MAX_VALUE);
@@ -145,20 +155,42 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
+        makeRoom();
         if (connections.size() >= MAX_CONNECTIONS) {
             channel.close();
             return;
         }
         connections.add(channel);
+        strangers.add(channel);
+        channel.closeFuture().addListener(_ -> strangers.remove(channel));
         network.credentials().channels().accept(channel, clientAuth);
         ServedConnection connection = new ServedConnection(channel);
-        Thread.startVirtualThread(() -> serve(connection));
+        Thread.startVirtualThread(() -> serve(channel, connection));
     }
 
-    private void serve(ServedConnection connection) {
+    /** Closes the oldest stranger if there are too many, so that no number of them keeps out a caller with credentials. */
+    private void makeRoom() {
+        int mostStrangers = clientAuth == ClientAuth.REQUIRE ? MAX_CONNECTIONS : MAX_STRANGERS;
+        synchronized (strangers) {
+            while (!strangers.isEmpty()
+                    && (strangers.size() >= mostStrangers || connections.size() >= MAX_CONNECTIONS)) {
+                Channel oldest = strangers.iterator().next();
+                strangers.remove(oldest);
+                if (TlsChannels.peer(oldest) == null) {
+                    connections.remove(oldest);
+                    oldest.close();
+                }
+            }
+        }
+    }
+
+    private void serve(Channel channel, ServedConnection connection) {
         try (connection) {
             for (boolean more = started.join(); more; ) {
                 ApiCall call = new ApiCall(connection, connection.nextRequest());
+                if (strangers.contains(channel) && roleOf(call) != null) {
+                    strangers.remove(channel);
+                }
                 calls.acquireUninterruptibly();
                 try {
                     answer(call);

@@ -2,6 +2,7 @@ package tipfleet.runtime.net;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,7 +28,7 @@ public final class ChannelFailures {
     public static void log(ChannelHandlerContext context, Throwable cause) {
         Object peer = context.channel().remoteAddress();
         switch (cause) {
-            case IOException _, ReadTimeoutException _ -> {}
+            case IOException _, ReadTimeoutException _, PrematureChannelClosureException _ -> {}
             case DecoderException _ -> {
                 if (BAD_BYTES.allows()) {
                     LOG.warn("closing the connection with {}: {}", peer, cause.toString());

@@ -8,15 +8,19 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +39,25 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
     private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
     private static final Duration TRANSFER_LIMIT = Duration.ofMinutes(2);
     private static final int MAX_HEADER_BYTES = 16_384;
+
+    /** Each header is kept as objects of some 130 bytes, however short it is. */
+    private static final int MAX_HEADERS = 100;
+
+    /** One read may hold thousands of requests, and all are decoded at once. */
+    private static final int MAX_PIPELINED = 16;
+
+    private static final HttpHeadersFactory FEW_HEADERS = new HttpHeadersFactory() {
+        @Override
+        public HttpHeaders newHeaders() {
+            return new FewHeaders();
+        }
+
+        @Override
+        public HttpHeaders newEmptyHeaders() {
+            return new FewHeaders();
+        }
+    };
+
     private static final int PIECE_BYTES = 65_536;
     private static final int MAX_QUEUED = 32;
     private static final long MAX_DISCARDED_BYTES = 1L << 30;
@@ -53,9 +76,12 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEADER_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHeadersFactory(FEW_HEADERS)
+                .setTrailersFactory(FEW_HEADERS)
                 .setMaxChunkSize(PIECE_BYTES);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.pipeline().addLast(new HttpServerCodec(limits), this);
+        PausedReads.enforce(channel);
+        channel.pipeline().addLast(new HttpServerCodec(limits, MAX_PIPELINED), this);
     }
 
     @Override
@@ -70,6 +96,7 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            HalfClosure.keepWriting(channel);
             decoded.add(END);
         }
     }
@@ -166,6 +193,16 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
             return next;
         } catch (InterruptedException e) {
             throw (IOException) new InterruptedIOException().initCause(e);
+        }
+    }
+
+    private static final class FewHeaders extends DefaultHttpHeaders {
+        @Override
+        public HttpHeaders add(CharSequence name, Object value) {
+            if (size() == MAX_HEADERS) {
+                throw new TooLongHttpHeaderException();
+            }
+            return super.add(name, value);
         }
     }
 

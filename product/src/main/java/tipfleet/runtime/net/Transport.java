@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -121,6 +122,13 @@ public final class Transport {
                 connection.isOpen()
                         ? ((EpollSocketChannel) connection).tcpInfo().lastDataRecv()
                         : 0);
+    }
+
+    /** Has the kernel take no more from a connection while it has this much that it has not begun to send. */
+    public static void limitUnsent(Channel connection, int bytes) {
+        if (connection.isOpen()) {
+            connection.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) bytes);
+        }
     }
 
     /** Ends a connection for both sides without the help of its event loop, which sees the end later and closes it. */

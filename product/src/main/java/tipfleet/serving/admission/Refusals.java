@@ -16,6 +16,10 @@ public final class Refusals {
     public static final Refused FAILED = of("internal_error", "this replica failed to answer; its log says why");
     public static final Refused STOPPING = of("stopping", "this replica is stopping");
     public static final Refused NOT_READY = of("not_ready", "this replica cannot answer from the tip now");
+    public static final Refused AHEAD_OF_TIP =
+            new Refused("ahead_of_tip", "the tip has not reached the block that the stream would go on from; retry");
+    public static final Refused NO_ROOM =
+            new Refused("overloaded", "this server has too many large answers waiting for their clients; retry");
     public static final Refused GATEWAY_FULL =
             new Refused("overloaded", "the gateway has too many large answers on their way; retry");
     public static final Refused FLEET_FULL =

@@ -9,6 +9,7 @@ import tipfleet.runtime.os.LowPriority;
 import tipfleet.serving.admission.CostlyPace;
 import tipfleet.serving.admission.DiskWatch;
 import tipfleet.serving.admission.ImportsFirst;
+import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -68,6 +69,9 @@ public final class SnapshotSource {
 
     /** Reports a read that failed, and gives the refusal to send: another replica may well have the answer. */
     Refused failed(RuntimeException cause) {
+        if (cause instanceof RefusalException refusal) {
+            return refusal.refused;
+        }
         if (cause instanceof DamagedDataException damage) {
             gate.damaged(damage);
             return Refusals.DAMAGED;

@@ -33,7 +33,12 @@ public record BlockLocator(List<BlockName> newestFirst) {
      * @param abandoned newest first
      * @param ancestor the newest block on both; null if the branch is not known that far down
      */
-    public record Fork(List<BlockName> abandoned, @Nullable BlockName ancestor) {}
+    public record Fork(List<BlockName> abandoned, @Nullable BlockName ancestor) {
+        /** Whether the blocks are not known to have lost: they descend from the tip, or may. */
+        boolean mayExtend(BlockHeader tip) {
+            return abandoned.getLast().height() > tip.height();
+        }
+    }
 
     /** The locator of a client that has been told of that block of the tip's chain. */
     public static BlockLocator at(BlockName last, Admitted at) {
@@ -61,17 +66,32 @@ public record BlockLocator(List<BlockName> newestFirst) {
         return newestFirst.getFirst();
     }
 
+    /** The locator of a client that has undone so many of the fork's newest blocks, but not all. */
+    public BlockLocator without(int undone, Fork fork) {
+        return new BlockLocator(
+                undone < newestFirst.size()
+                        ? newestFirst.subList(undone, newestFirst.size())
+                        : List.of(fork.abandoned().get(undone)));
+    }
+
     /** Null if the last block is on the snapshot's chain. */
     public @Nullable Fork fork(Snapshot snapshot) {
         List<BlockName> abandoned = new ArrayList<>();
         BlockName block = last();
         while (block != null && !block.isOnChain(snapshot)) {
+            if (!abandoned.isEmpty() && isBeforeFirst(block, snapshot)) {
+                return new Fork(abandoned, null);
+            }
             abandoned.add(block);
             block = abandoned.size() < newestFirst.size()
                     ? newestFirst.get(abandoned.size())
                     : abandoned.size() < DEEPEST_FORK ? parent(block, snapshot) : null;
         }
         return abandoned.isEmpty() ? null : new Fork(abandoned, block);
+    }
+
+    private static boolean isBeforeFirst(BlockName block, Snapshot snapshot) {
+        return block.height() < snapshot.header().height() && snapshot.block(block.height()) == null;
     }
 
     private static @Nullable BlockName parent(BlockName block, Snapshot snapshot) {

@@ -6,6 +6,8 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.serving.admission.RefusalException;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.BlockId.Mark;
@@ -83,12 +85,12 @@ public final class EventStream {
         if (from.told() == Told.LOST && !ledgerLost) {
             event("following", null, bodies.header(tip, tip));
         }
-        BlockName known = undoFork(from.locator());
+        BlockName known = undoFork(from);
         BlockName last = everyBlock ? blocksAfter(known) : tipAfter(from.told() == Told.NOTHING ? null : known);
         boolean behind = last.height() < tip.height();
         // A mark must never run ahead of the blocks that the client has.
-        long safe = behind ? from.safe() : mark(Mark.SAFE, from.safe());
-        long finalized = behind ? from.finalized() : mark(Mark.FINALIZED, from.finalized());
+        long safe = behind ? kept(from.safe(), known) : mark(Mark.SAFE, kept(from.safe(), known));
+        long finalized = behind ? kept(from.finalized(), known) : mark(Mark.FINALIZED, kept(from.finalized(), known));
         if (ledgerLost) {
             String message =
                     "the ledger has left this chain by a fork too deep to follow; do not rely on its newest blocks";
@@ -106,13 +108,18 @@ public final class EventStream {
     }
 
     /** Tells of a fork, if there was one. Returns the newest block of the tip's chain that the client is known to have. */
-    private @Nullable BlockName undoFork(@Nullable BlockLocator locator) {
+    private @Nullable BlockName undoFork(Position from) {
+        BlockLocator locator = from.locator();
         if (locator == null) {
             return null;
         }
         BlockLocator.Fork fork = locator.fork(at.snapshot());
         if (fork == null) {
             return locator.last();
+        }
+        if (from.told() == Told.NOTHING && fork.mayExtend(tip)) {
+            // The client has its block from the ledger, and is ahead of the fleet.
+            throw new RefusalException(Refusals.AHEAD_OF_TIP);
         }
         event("fork", fork.ancestor(), bodies.fork(tip, locator.last(), fork.ancestor()));
         return fork.ancestor();
@@ -128,14 +135,19 @@ public final class EventStream {
 
     /** Sends the blocks above that one, or just the tip if there is none to go on from. Returns the last. */
     private BlockName blocksAfter(@Nullable BlockName known) {
-        long first = known == null ? tip.height() : known.height() + 1;
+        long below = known == null ? tip.height() - 1 : known.height();
         BlockName last = known;
-        for (long height = first; height <= tip.height() && height - first < MOST_BLOCKS_A_TURN; height++) {
-            BlockHeader block = Objects.requireNonNull(at.snapshot().block(height));
+        for (long step = 1; step <= Math.min(tip.height() - below, MOST_BLOCKS_A_TURN); step++) {
+            BlockHeader block = Objects.requireNonNull(at.snapshot().block(below + step));
             last = BlockName.of(block);
             event("block", last, bodies.header(tip, block));
         }
         return Objects.requireNonNull(last);
+    }
+
+    /** A mark above the client's newest block went with a fork, and another block may have it at the same height. */
+    private static long kept(long markHeight, @Nullable BlockName newest) {
+        return newest != null && markHeight <= newest.height() ? markHeight : NO_MARK;
     }
 
     /** Sends the mark if it has moved, and returns the height that the client then knows for it. */

@@ -18,7 +18,6 @@ public record GatewaySettings(
     private static final int MAX_PORT = 65_535;
     private static final int MAX_THREADS = 1024;
     private static final int MAX_CONNECTIONS = 1_000_000;
-    private static final long BUFFERED_BYTES = 256L << 20;
 
     public GatewaySettings {
         require("--port", port, 0, MAX_PORT);
@@ -43,7 +42,7 @@ public record GatewaySettings(
         return new QueryLimits(
                 connections,
                 replicas.bodyBytes(),
-                BUFFERED_BYTES,
+                replicas.bufferedBytes(),
                 idleTimeout,
                 replicas.stallTimeout(),
                 replicas.queueDelay());

@@ -260,6 +260,9 @@ final class HedgedCall implements ProofQueue.Waiter {
         if (lastRefusal == null) {
             return attempts.isEmpty() && forwarder.pool.serving() > 0 ? Refusals.FLEET_FULL : none;
         }
+        if (lastRefusal.code().equals(Refusals.AHEAD_OF_TIP.code())) {
+            return lastRefusal;
+        }
         String code = lacksTime() && forwarder.pool.serving() > 0 ? lastRefusal.code() : none.code();
         return new Refused(code, none.message() + " (the last said " + lastRefusal.code() + ")");
     }

@@ -1,11 +1,15 @@
 package tipfleet.serving.http;
 
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
+import java.net.InetAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.net.Transport;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
@@ -38,12 +42,15 @@ final class ClientConnection {
         ENDED
     }
 
+    final InetAddress client;
+
     private final DuplexChannel channel;
     private final Dispatcher dispatcher;
     private final PortState port;
     private final boolean surplus;
     private final RequestQueue requests;
     private final ResponseWriter writer;
+    private final AnswerRoom room;
     private final ClientTimeouts timeouts = new ClientTimeouts();
     private final Runnable serveAgain = this::serveAgain;
     private State state = State.OPEN;
@@ -62,6 +69,8 @@ final class ClientConnection {
         this.surplus = surplus;
         requests = new RequestQueue(channel.config(), decoder);
         writer = new ResponseWriter(channel, this::serve);
+        client = FairBudget.clientOf(channel);
+        room = new AnswerRoom(port, client);
     }
 
     void received(ParsedRequest request) {
@@ -96,6 +105,9 @@ final class ClientConnection {
 
     /** The same, but refuses what would have gone to the backend, unless {@code refusal} is null. */
     void serve(@Nullable Refused refusal) {
+        if (state == State.PARKED) {
+            account();
+        }
         if (serving || state != State.OPEN) {
             return;
         }
@@ -142,6 +154,20 @@ final class ClientConnection {
         return pending.equals(requests.oldest()) && writer.hasRoom();
     }
 
+    /** Whether there is memory to keep a large answer until the client has taken it. */
+    boolean tryReserve(PendingRequest pending, int bytes) {
+        if (!room.tryGrowTo(writer.heldBytes() + requests.reservedBytes() + bytes)) {
+            // Results in parts that each kept their room while they waited for more could wait for each other.
+            room.shrinkTo(writer.heldBytes() + requests.reservedBytes());
+            return false;
+        }
+        pending.reservedBytes = bytes;
+        // Left alone the kernel takes megabytes at a time, and a slow reader could not be told from one that has
+        // stopped.
+        Transport.limitUnsent(channel, ResponseWriter.SLICE_BYTES);
+        return true;
+    }
+
     void responded(PendingRequest pending) {
         requests.hold(pending);
         try {
@@ -149,7 +175,7 @@ final class ClientConnection {
         } catch (RuntimeException | OutOfMemoryError e) {
             abort(e);
         }
-        if (!writer.hasRoom() || requests.heldBytes() > MAX_QUEUED_BYTES) {
+        if (!writer.hasRoom() || requests.heldBytes() + reservedBytes() > MAX_QUEUED_BYTES) {
             requests.backOff();
         }
         if (!serving && !serveScheduled) {
@@ -197,7 +223,11 @@ final class ClientConnection {
         } else if (answer.status() != Status.OK) {
             drop("unfinished_result");
         } else {
-            writer.body(answer.bytes());
+            if (OpenResponse.isChunked(open.request)) {
+                writer.chunk(answer.bytes(), turn == null);
+            } else {
+                writer.body(answer.bytes());
+            }
             if (turn == null) {
                 open = null;
             } else if (open.isEventStream() && dispatcher.isStopping()) {
@@ -214,7 +244,7 @@ final class ClientConnection {
             dispatcher.responses.refusal(writer, pending, refused);
         } else if (open.isEventStream()) {
             endStream(refused);
-        } else if (!open.outlivesRefusal()) {
+        } else if (!open.outlivesRefusal(System.nanoTime())) {
             drop("unfinished_result");
         }
     }
@@ -241,6 +271,11 @@ final class ClientConnection {
 
     /** Closes the connection if the client has kept it waiting for too long. Called a few times a timeout. */
     void checkTimeouts(long nowNanos) {
+        long stallNanos = port.limits.stallTimeout().toNanos();
+        if (writer.stalledNanos(nowNanos) > stallNanos && nowNanos - port.lackedRoomNanos < stallNanos) {
+            drop("memory");
+            return;
+        }
         ClientTimeouts.Wait wait = waitingFor();
         if (!timeouts.ranOut(wait, writer.heldBytes(), nowNanos, port.limits)) {
             return;
@@ -265,6 +300,10 @@ final class ClientConnection {
 
     void drop(String reason) {
         port.metrics.dropped(reason);
+        if (open != null && !open.isEventStream() && !OpenResponse.isChunked(open.request) && channel.isOpen()) {
+            // For HTTP/1.0, a reset is the only sign that a body without a length is not whole.
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        }
         forget();
         channel.close();
     }
@@ -287,7 +326,7 @@ final class ClientConnection {
     private void abandon() {
         abandoned = true;
         PendingRequest oldest = requests.oldest();
-        if (oldest != null) {
+        if (oldest != null && open == null) {
             oldest.refused(Refusals.HUNG_UP);
         }
     }
@@ -307,7 +346,7 @@ final class ClientConnection {
         switch (request.route()) {
             case Route.Ungated route -> dispatcher.respond(pending, route, surplus);
             case Route.Gated _ when refusal != null -> pending.refused(refusal);
-            case Route.Rpc _ when abandoned -> pending.refused(Refusals.HUNG_UP);
+            case Route.Rpc _ when abandoned && open == null -> pending.refused(Refusals.HUNG_UP);
             case Route.Gated route ->
                 dispatcher.backend.answer(
                         new Call(route, request.target(), position(request), request.body()), pending);
@@ -382,8 +421,17 @@ final class ClientConnection {
         }
     }
 
+    private long reservedBytes() {
+        return room.takenBytes() == 0 ? 0 : requests.reservedBytes();
+    }
+
+    /** A result in parts keeps its room between them, so that later requests cannot take it. */
     private void account() {
-        int held = requests.heldBytes() + writer.heldBytes();
+        long answerBytes = writer.heldBytes() + reservedBytes();
+        if (open == null) {
+            room.shrinkTo(answerBytes);
+        }
+        int held = requests.heldBytes() + (int) Math.max(0, answerBytes - room.takenBytes());
         if (held != heldBytes) {
             int change = held - heldBytes;
             heldBytes = held;

@@ -2,9 +2,6 @@ package tipfleet.serving.http;
 
 /** Times how long one client keeps the server waiting. It is sampled by a timer, so requests read no clock for it. */
 final class ClientTimeouts {
-    /** A large answer earns time at this pace, which is a poor mobile link's. */
-    private static final long NANOS_PER_UNSENT_BYTE = 1_000_000_000 / (64 << 10);
-
     /** What the server waits for the client to do. */
     enum Wait {
         NOTHING,
@@ -33,7 +30,7 @@ final class ClientTimeouts {
             case NEXT_REQUEST -> waitedNanos >= limits.idleTimeout().toNanos();
             case REST_OF_REQUEST, CLOSING ->
                 waitedNanos >= limits.stallTimeout().toNanos();
-            case READING -> waitedNanos >= limits.stallTimeout().toNanos() + unsentBytes * NANOS_PER_UNSENT_BYTE;
+            case READING -> waitedNanos >= limits.stallTimeout().toNanos() + QueryLimits.readingNanos(unsentBytes);
         };
     }
 }

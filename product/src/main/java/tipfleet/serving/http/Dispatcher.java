@@ -5,6 +5,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpRequest;
+import java.net.InetAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.ConnectionParking;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.admission.LoadShedder;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
@@ -76,18 +78,25 @@ final class Dispatcher {
         });
     }
 
-    /** Connections a little over the limit are told so; beyond that there is no room even to tell them. */
+    /**
+     * Connections a little over the limit are told so; beyond that there is no room even to tell them. An address that has
+     * few is served all the same, and has more of that margin, so no client can shut out the others or a gateway.
+     */
     void accept(DuplexChannel channel) {
         int limit = port.limits.connections();
         int open = port.metrics.connections.incrementAndGet();
-        if (stopping || open > limit + limit / 10 + 1) {
+        InetAddress client = FairBudget.clientOf(channel);
+        boolean modest = port.connections.holdsLittle(client);
+        if (stopping || open > limit + limit / (modest ? 10 : 20) + 1) {
             port.metrics.connections.decrementAndGet();
             port.metrics.dropped(stopping ? "stopping" : "too_many_connections");
             channel.close();
             return;
         }
+        port.connections.add(client, 1);
+        channel.closeFuture().addListener(_ -> port.connections.add(client, -1));
         RequestDecoder decoder = new RequestDecoder(port.limits.bodyBytes(), port.upgrades.keySet());
-        ClientConnection connection = new ClientConnection(channel, decoder, this, open > limit);
+        ClientConnection connection = new ClientConnection(channel, decoder, this, open > limit && !modest);
         connections.add(connection);
         channel.pipeline().addLast(decoder, new SocketEvents(connection, this));
     }
@@ -207,12 +216,14 @@ final class Dispatcher {
     }
 
     /**
-     * Counts memory that a connection keeps between turns. Over the limit, those that hold most are dropped, so the
-     * clients that cause the shortage pay for it. The largest is not counted, or a huge answer could never be had.
+     * Counts memory that a connection keeps between turns. While the port is over its limit and this loop over its share,
+     * those that hold most are dropped, so the clients that cause the shortage pay for it. The largest is not counted, so
+     * that a lone client is never dropped.
      */
     void hold(int changeBytes) {
         heldBytes += changeBytes;
-        while (changeBytes > 0 && heldBytes > maxHeldBytes) {
+        port.heldBytes.addAndGet(changeBytes);
+        while (changeBytes > 0 && heldBytes > maxHeldBytes && port.heldBytes.get() > port.limits.bufferedBytes()) {
             ClientConnection largest =
                     Collections.max(connections, Comparator.comparingInt(ClientConnection::heldBytes));
             if (heldBytes - largest.heldBytes() <= maxHeldBytes) {

@@ -1,6 +1,8 @@
 package tipfleet.serving.http;
 
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Timing;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Turn;
 
@@ -10,7 +12,7 @@ import tipfleet.serving.api.Turn;
  */
 final class OpenResponse {
     /** A part that is refused is asked for again each second, since the client can no longer be told to retry. */
-    private static final int MOST_REFUSALS_IN_A_ROW = 10;
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** What each turn asks again. */
     final ParsedRequest request;
@@ -19,7 +21,7 @@ final class OpenResponse {
 
     private String position = "";
     private boolean due;
-    private int refusals;
+    private long refusedSinceNanos = Timing.NEVER;
 
     OpenResponse(ParsedRequest request, @Nullable Gzip gzip) {
         this.request = request;
@@ -30,6 +32,11 @@ final class OpenResponse {
         return request.route() instanceof Route.Stream;
     }
 
+    /** A result comes in chunks, so that HTTP shows whether it is whole. An event stream has no end to show. */
+    static boolean isChunked(ParsedRequest request) {
+        return request.route() instanceof Route.Rpc && request.takesChunks();
+    }
+
     String position() {
         return position;
     }
@@ -37,12 +44,13 @@ final class OpenResponse {
     void took(Turn turn) {
         position = turn.position();
         due |= turn.behind();
-        refusals = 0;
+        refusedSinceNanos = Timing.NEVER;
     }
 
     /** Counts a refusal, and returns whether the part may be asked for again. */
-    boolean outlivesRefusal() {
-        return ++refusals <= MOST_REFUSALS_IN_A_ROW;
+    boolean outlivesRefusal(long nowNanos) {
+        refusedSinceNanos = Math.min(refusedSinceNanos, nowNanos);
+        return nowNanos - refusedSinceNanos < PATIENCE_NANOS;
     }
 
     /** A turn that is under way may be too early for a new tip, so another follows it. */

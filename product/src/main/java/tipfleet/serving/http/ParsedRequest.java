@@ -10,6 +10,7 @@ import tipfleet.serving.api.Route;
  * @param target the path and the query
  * @param headOnly whether the answer's body is left out
  * @param last whether the connection ends after the answer
+ * @param takesChunks whether the client speaks HTTP/1.1
  * @param known what the client says it has already: If-None-Match
  * @param wantsEvents whether it accepts an event stream, as a browser's EventSource says
  */
@@ -18,6 +19,7 @@ record ParsedRequest(
         String target,
         boolean headOnly,
         boolean last,
+        boolean takesChunks,
         @Nullable String known,
         boolean wantsEvents,
         @Nullable String acceptEncoding,
@@ -27,7 +29,7 @@ record ParsedRequest(
 
     /** Something that the server puts in a connection's queue by itself. */
     static ParsedRequest internal(Route route, boolean last) {
-        return new ParsedRequest(route, "", false, last, null, false, null, Bytes.EMPTY);
+        return new ParsedRequest(route, "", false, last, false, null, false, null, Bytes.EMPTY);
     }
 
     /** Roughly the memory that it takes while it waits. */

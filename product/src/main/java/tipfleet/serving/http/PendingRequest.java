@@ -1,7 +1,9 @@
 package tipfleet.serving.http;
 
+import java.net.InetAddress;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
@@ -22,8 +24,11 @@ final class PendingRequest implements Recipient {
     @Nullable
     Consumer<ResponseWriter> response;
 
-    /** The memory that the response takes while it waits for earlier ones. */
+    /** The memory that the response takes while it waits for earlier ones, unless that is reserved. */
     int responseBytes;
+
+    /** What its answer has of the connection's {@link AnswerRoom}. */
+    int reservedBytes;
 
     private final ClientConnection connection;
     private volatile boolean waiting = true;
@@ -41,14 +46,22 @@ final class PendingRequest implements Recipient {
     }
 
     @Override
+    public InetAddress client() {
+        return connection.client;
+    }
+
+    @Override
     public long waitingSinceNanos() {
         return first ? arrivedNanos : System.nanoTime();
     }
 
     @Override
     public void answered(@Nullable TipName tip, Answer answer) {
-        if (waiting) {
-            boolean kept = answer.body().remaining() > PIECE_BYTES || connection.sendsAtOnce(this);
+        boolean large = answer.body().remaining() > PIECE_BYTES;
+        if (waiting && large && !connection.tryReserve(this, answer.body().remaining())) {
+            refused(Refusals.NO_ROOM);
+        } else if (waiting) {
+            boolean kept = large || connection.sendsAtOnce(this);
             Outgoing plain = Outgoing.of(request.route(), tip, kept ? answer : answer.copy());
             connection.encode(this, plain, this::send);
         }
@@ -60,7 +73,7 @@ final class PendingRequest implements Recipient {
     }
 
     private void send(Outgoing answer) {
-        respond(answer.bytes().remaining(), out -> connection.writeAnswer(this, answer));
+        respond(reservedBytes > 0 ? 0 : answer.bytes().remaining(), out -> connection.writeAnswer(this, answer));
     }
 
     void respond(int bytes, Consumer<ResponseWriter> write) {

@@ -3,8 +3,11 @@ package tipfleet.serving.http;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import tipfleet.protocol.Timing;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.admission.Workers;
 import tipfleet.serving.answer.QueryMetrics;
 import tipfleet.serving.api.RpcHandler;
@@ -24,10 +27,21 @@ final class PortState {
     /** Compressing takes longer than making an answer, so it gives way to all other work. */
     final Workers compressors = Workers.threads(2, LowPriority.threads("gzip", COMPRESSOR_NICE));
 
+    final FairBudget largeAnswers;
+    final FairBudget connections;
+
+    /** What the connections of all loops hold beside their {@link AnswerRoom}s. */
+    final AtomicLong heldBytes = new AtomicLong();
+
+    /** When a large answer was last refused for lack of memory. */
+    volatile long lackedRoomNanos = Timing.LONG_AGO;
+
     volatile boolean draining;
 
     PortState(QueryLimits limits, RpcHandler rpc, QueryMetrics metrics, List<Upgrade> upgrades) {
         this.limits = limits;
+        this.largeAnswers = new FairBudget(limits.largeAnswerBytes());
+        this.connections = new FairBudget(limits.connections());
         this.rpc = rpc;
         this.metrics = metrics;
         this.upgrades = upgrades.stream().collect(Collectors.toUnmodifiableMap(Upgrade::protocol, upgrade -> upgrade));

@@ -9,7 +9,7 @@ import java.time.Duration;
  *
  * @param connections open connections; further ones are refused
  * @param bodyBytes one request's body
- * @param bufferedBytes bodies being received and answers not yet taken by their clients, over all connections
+ * @param bufferedBytes requests that have no answer yet, and small answers not yet taken by their clients, over all connections
  * @param idleTimeout how long a connection may stay open with nothing to do
  * @param stallTimeout how long a client may take to send one request, or leave an answer untouched
  * @param queueDelay how long requests may keep queueing for the processor before the excess is refused
@@ -35,6 +35,16 @@ public record QueryLimits(
         if (!idleTimeout.isPositive() || !stallTimeout.isPositive() || !queueDelay.isPositive()) {
             throw new IllegalArgumentException("the query port's timeouts must be positive");
         }
+    }
+
+    /** The time that an answer of this size earns its reader. The pace, 64 KiB a second, is a poor mobile link's. */
+    public static long readingNanos(int bytes) {
+        return bytes * 1_000_000_000L / (64 << 10);
+    }
+
+    /** Answers of over 64 KiB that their clients have not yet taken, over all connections. */
+    long largeAnswerBytes() {
+        return 2 * bufferedBytes;
     }
 
     public QueryLimits withIdleTimeout(Duration timeout) {

@@ -41,6 +41,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     private final List<Object> parts = new ArrayList<>(2);
     private @Nullable HttpRequest head;
     private @Nullable ByteArrayOutputStream body;
+    private int headBytes;
     private boolean midRequest;
     private boolean stopped;
 
@@ -60,9 +61,9 @@ final class RequestDecoder extends HttpRequestDecoder {
         return midRequest;
     }
 
-    /** The memory taken by an unfinished body, whose buffer may be half empty. */
+    /** The memory taken by an unfinished request, whose buffers may be half empty. */
     int heldBytes() {
-        return body == null ? 0 : 2 * body.size();
+        return midRequest ? 2 * (headBytes + actualReadableBytes() + (body == null ? 0 : body.size())) : 0;
     }
 
     /** Discards the unfinished request and all later input. */
@@ -77,8 +78,15 @@ final class RequestDecoder extends HttpRequestDecoder {
             in.skipBytes(in.readableBytes());
             return;
         }
+        if (!midRequest && isLineBreak(in.getByte(in.readerIndex()))) {
+            // Some clients send an empty line after a body, which begins no request (RFC 9112, section 2.2).
+            in.skipBytes(1);
+            return;
+        }
         midRequest = true;
+        int start = in.readerIndex();
         super.decode(context, in, parts);
+        headBytes += head == null ? in.readerIndex() - start : 0;
         for (int i = 0; i < parts.size(); i++) {
             if (!stopped) {
                 join((HttpObject) parts.get(i), out);
@@ -146,8 +154,8 @@ final class RequestDecoder extends HttpRequestDecoder {
             route = Router.resumed(opened, headers.get(RequestHeaders.LAST_EVENT_ID));
         }
         boolean stream = route instanceof Route.Stream;
-        boolean last =
-                stream || !request.protocolVersion().equals(HttpVersion.HTTP_1_1) || !HttpUtil.isKeepAlive(request);
+        boolean modern = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+        boolean last = stream || !modern || !HttpUtil.isKeepAlive(request);
         String known = headers.get(HttpHeaderNames.IF_NONE_MATCH);
         Bytes content = body == null ? Bytes.EMPTY : Bytes.wrap(body.toByteArray());
         boolean headOnly = request.method().equals(HttpMethod.HEAD);
@@ -156,6 +164,7 @@ final class RequestDecoder extends HttpRequestDecoder {
                 Router.withoutAuthority(request.uri()),
                 headOnly,
                 last,
+                modern,
                 known,
                 headers.acceptsEvents(),
                 headers.acceptEncoding(),
@@ -175,7 +184,12 @@ final class RequestDecoder extends HttpRequestDecoder {
     private void forgetRequest() {
         head = null;
         body = null;
+        headBytes = 0;
         midRequest = false;
+    }
+
+    private static boolean isLineBreak(byte character) {
+        return character == '\r' || character == '\n';
     }
 
     private static Route rejection(Throwable cause) {

@@ -122,6 +122,11 @@ final class RequestQueue {
         return decoder.midRequest();
     }
 
+    /** The room of the large answers that have not been written yet. */
+    long reservedBytes() {
+        return started.stream().mapToLong(pending -> pending.reservedBytes).sum();
+    }
+
     int heldBytes() {
         return heldBytes + decoder.heldBytes();
     }

@@ -1,5 +1,7 @@
 package tipfleet.serving.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,12 +15,18 @@ final class ResponseWriter {
     private static final int FIRST_BUFFER_BYTES = 1024;
 
     /** Each turn of the event loop sends this much of a large body, so other connections wait little for it. */
-    private static final int SLICE_BYTES = 256 << 10;
+    static final int SLICE_BYTES = 256 << 10;
 
     private final Channel channel;
     private final Runnable resume;
     private @Nullable ByteBuf batch;
     private @Nullable ByteBuffer largeBody;
+    private int largeBytes;
+
+    /** What follows the large body. */
+    private String suffix = "";
+
+    private long movedNanos;
     private int unsentBytes;
     private boolean yielding;
 
@@ -31,6 +39,7 @@ final class ResponseWriter {
     /** Where the next bytes go. */
     ByteBuf buffer() {
         if (batch == null) {
+            largeBytes = hasRoom() ? 0 : largeBytes;
             batch = channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
         }
         return batch;
@@ -38,10 +47,26 @@ final class ResponseWriter {
 
     /** Ends a response. A large body is not copied, and must not change. */
     void body(ByteBuffer body) {
+        body(body, "");
+    }
+
+    /** Adds to a chunked body. Only the last chunk tells the client that the body is whole. */
+    void chunk(ByteBuffer bytes, boolean last) {
+        String end = last ? "0\r\n\r\n" : "";
+        if (bytes.hasRemaining()) {
+            buffer().writeCharSequence(Integer.toHexString(bytes.remaining()) + "\r\n", US_ASCII);
+            end = "\r\n" + end;
+        }
+        body(bytes, end);
+    }
+
+    private void body(ByteBuffer body, String end) {
         if (body.remaining() > Recipient.PIECE_BYTES) {
             largeBody = body.duplicate();
+            largeBytes = body.remaining();
+            suffix = end;
         } else {
-            buffer().writeBytes(body.duplicate());
+            buffer().writeBytes(body.duplicate()).writeCharSequence(end, US_ASCII);
         }
     }
 
@@ -64,6 +89,8 @@ final class ResponseWriter {
             int bytes = Math.min(rest.remaining(), SLICE_BYTES);
             buffer().writeBytes(rest.slice(rest.position(), bytes));
             largeBody = rest.position(rest.position() + bytes).hasRemaining() ? rest : null;
+            buffer().writeCharSequence(largeBody == null ? suffix : "", US_ASCII);
+            movedNanos = System.nanoTime();
         }
         ByteBuf out = batch;
         batch = null;
@@ -72,9 +99,14 @@ final class ResponseWriter {
         }
     }
 
-    /** What a client that has stopped reading makes the server keep. */
+    /** What a client that has stopped reading makes the server keep. A large body counts whole until all of it is sent. */
     int heldBytes() {
-        return unsentBytes + (largeBody == null ? 0 : largeBody.limit());
+        return hasRoom() ? 0 : largeBytes > 0 ? largeBytes : unsentBytes;
+    }
+
+    /** For how long the socket has taken no slice of a large body. */
+    long stalledNanos(long nowNanos) {
+        return hasRoom() || largeBytes == 0 ? 0 : nowNanos - movedNanos;
     }
 
     /** Stops counting, as closing the channel frees what was written. */
@@ -97,7 +129,7 @@ final class ResponseWriter {
                     unsentBytes = 0;
                     resumeLater();
                 } else {
-                    channel.close();
+                    channel.pipeline().fireExceptionCaught(sent.cause());
                 }
             });
         } else if (largeBody != null) {

@@ -27,6 +27,7 @@ final class Responses {
     private static final byte[] END_OF_LINE = lines("");
     private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
     private static final byte[] GZIP = lines("Content-Encoding: gzip", "Vary: Accept-Encoding");
+    private static final byte[] CHUNKED = lines("Transfer-Encoding: chunked");
     private static final byte[] CLOSE = lines("Connection: close");
 
     private static final String JSON = "Content-Type: application/json";
@@ -135,6 +136,9 @@ final class Responses {
         ByteBuf head = begin(out, to, Status.OK)
                 .writeBytes(to.request.route() instanceof Route.Stream ? EVENTS : lines(JSON, NO_STORE))
                 .writeBytes(tip == null ? lines(ANY_ORIGIN) : headersOf(tip).naming);
+        if (OpenResponse.isChunked(to.request)) {
+            head.writeBytes(CHUNKED);
+        }
         (gzip ? head.writeBytes(GZIP) : head).writeBytes(END_OF_LINE);
     }
 

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
+import tipfleet.runtime.net.HalfClosure;
 
 /** Passes what Netty says about one socket to its {@link ClientConnection} and their {@link Dispatcher}. */
 final class SocketEvents extends ChannelInboundHandlerAdapter {
@@ -33,6 +34,7 @@ final class SocketEvents extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            HalfClosure.keepWriting(context.channel());
             connection.inputEnded();
         }
     }

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.timeout.ReadTimeoutHandler;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Machine;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.Refusals;
@@ -84,7 +84,7 @@ final class GatewayLink extends LinkFrames.Reader {
     static void install(Channel channel, LinkUpgrade replica, Backend backend) {
         GatewayLink link = new GatewayLink(channel, replica, backend);
         // Whatever the kernel has taken is ahead of every later answer, and left alone it takes megabytes.
-        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * Recipient.PIECE_BYTES);
+        Transport.limitUnsent(channel, 2 * Recipient.PIECE_BYTES);
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 19, 1 << 20));
         channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS, TimeUnit.SECONDS), link);
         int start = LinkFrames.begin(link.out(), LinkFrames.NAME);

@@ -37,7 +37,6 @@ final class BlockScan {
             chain.forEachTransaction(block, slices, items);
             return;
         }
-        results.allowOneLargeTransaction();
         if (resumed != null) {
             results.json.truncate(0);
         }
@@ -48,6 +47,7 @@ final class BlockScan {
             if (results.json.length() - start >= partBytes) {
                 throw new ResultPart.Ended(new ResultPart(BlockName.of(block), stored.index()));
             }
+            results.allowOneLargeTransaction();
             items.accept(stored);
         });
     }

@@ -16,11 +16,13 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.serving.api.BlockId.Mark;
+import tipfleet.serving.api.BlockName;
 import tipfleet.serving.rpc.BlockRef.ByHash;
 import tipfleet.serving.rpc.BlockRef.ByHeight;
 import tipfleet.serving.rpc.BlockRef.Position;
 import tipfleet.serving.rpc.BlockRef.Tag;
 import tipfleet.storage.blockfile.BlockMember;
+import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.store.Snapshot;
 import tipfleet.storage.store.StoredTransaction;
 
@@ -49,6 +51,15 @@ final class ChainView {
         this.snapshot = at.snapshot();
     }
 
+    /** A replica that joined after a branch was abandoned may lack it, and another must then take the turn. */
+    static BlockHeader stored(Snapshot snapshot, BlockName name) {
+        BlockHeader block = snapshot.storedBlock(name.hash());
+        if (block == null) {
+            throw new HistoryUnavailableException("this replica lacks the abandoned block " + name, null);
+        }
+        return block;
+    }
+
     ChainView withFreshBudgets() {
         return new ChainView(at, resumed);
     }
@@ -67,14 +78,14 @@ final class ChainView {
     }
 
     BlockHeader tip() {
-        return snapshot.header();
+        return resumed != null ? resumed : snapshot.header();
     }
 
     /** Null for a height past the tip, or a hash that is not on its chain. */
     @Nullable
     BlockHeader block(BlockRef ref) {
         return switch (ref) {
-            case ByHash(Hash hash) -> snapshot.block(hash);
+            case ByHash(Hash hash) -> resumed != null ? resumed : snapshot.block(hash);
             case Position position -> {
                 long height = height(position);
                 yield height > tip().height() ? null : blockAt(height);
@@ -84,7 +95,7 @@ final class ChainView {
 
     /** The block at a height that is not past the tip. */
     BlockHeader blockAt(long height) {
-        BlockHeader block = snapshot.block(height);
+        BlockHeader block = resumed != null ? resumed : snapshot.block(height);
         if (block == null) {
             // The chain had such a block, so null would be untrue.
             throw new RpcException(

@@ -13,7 +13,7 @@ import tipfleet.serving.rpc.Request.Malformed;
 
 /** Answers {@code POST /rpc}. It keeps no state and has no settings, so two replicas cannot differ. */
 public final class JsonRpc implements RpcHandler {
-    /** For a later part whose block a fork has taken, or which meets a transaction that is too large. */
+    /** For a later part which meets a transaction that is too large. */
     private static final Reply UNFINISHED = new Reply(Status.CONFLICT.code, true, new byte[0]);
 
     @Override
@@ -28,13 +28,9 @@ public final class JsonRpc implements RpcHandler {
             return SubscriptionTurn.answer((Call) request.entries().getFirst(), position, admitted);
         }
         ResultPart part = position.startsWith(ResultPart.PREFIX) ? ResultPart.parse(position) : null;
-        if (part != null && !part.block().isOnChain(admitted.snapshot())) {
-            return UNFINISHED;
-        }
         RpcReplies replies = new RpcReplies(request.batch());
-        ChainView chain = new ChainView(
-                admitted,
-                part == null ? null : admitted.snapshot().block(part.block().height()));
+        ChainView chain =
+                new ChainView(admitted, part == null ? null : ChainView.stored(admitted.snapshot(), part.block()));
         BlockScan scan = new BlockScan(chain, replies.results, !position.isEmpty() && !request.batch(), part);
         try {
             Reply reply = answer(request, chain, scan, replies);

@@ -18,13 +18,16 @@ final class ResultBuffer {
 
     private int limitBytes = MAX_BYTES;
     private long takenBackBytes;
+    private long uncountedBytes;
 
+    /** Gives what is written next that much room, whatever came before it. */
     void allowOneLargeTransaction() {
         limitBytes = MAX_LONE_TRANSACTION_BYTES;
+        uncountedBytes = takenBackBytes + json.length();
     }
 
     boolean hasRoom(long bytes) {
-        return takenBackBytes + json.length() + bytes <= limitBytes;
+        return takenBackBytes + json.length() + bytes - uncountedBytes <= limitBytes;
     }
 
     /** Throws unless that many more bytes would fit. */

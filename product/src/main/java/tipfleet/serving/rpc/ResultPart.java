@@ -5,7 +5,7 @@ import tipfleet.serving.api.BlockName;
 
 /**
  * Where a result that is sent in parts goes on: at this transaction of this block. The block is named by its hash, so
- * later parts agree with the first from any tip that still has it, even if the call said "latest".
+ * later parts agree with the first from any tip, even if the call said "latest" or a fork has taken the block.
  */
 record ResultPart(BlockName block, int firstIndex) {
     static final String PREFIX = "part ";

@@ -103,8 +103,11 @@ final class RpcObjects {
         results.requireRoom((long) member.receipt().length() + member.logs().length());
         openAt(stored, ",\"transactionHash\":");
         parties(transaction);
-        // Before the Byzantium fork, a receipt had a state root in place of a status.
-        if (member.receipt().member("root").isMissingOrNull()) {
+        // Before the Byzantium fork, a receipt had a state root in place of a status. Clients take no status for a
+        // success, so a failure always has one.
+        if (member.receipt().member("root").isMissingOrNull()
+                || !member.receipt().member("status").isMissingOrNull()
+                || !transaction.succeeded()) {
             json.raw(",\"status\":").raw(transaction.succeeded() ? ONE : ZERO);
         }
         new Published(member.receipt(), RECEIPT)

@@ -2,7 +2,6 @@ package tipfleet.serving.rpc;
 
 import static tipfleet.serving.rpc.RpcException.Code.INVALID_PARAMS;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.serving.admission.TipGate.Admitted;
@@ -25,6 +24,9 @@ final class SubscriptionTurn {
     private static final int MOST_BLOCKS = 64;
     private static final int USUAL_BYTES = 1 << 20;
 
+    /** With the block that passes it, this takes a busy replica about one of the ten seconds that a turn may last. */
+    private static final int USUAL_READ_BYTES = 8 << 20;
+
     private final String id;
     private final Admitted at;
     private final Snapshot snapshot;
@@ -35,6 +37,9 @@ final class SubscriptionTurn {
 
     /** Null for {@code newHeads}. */
     private final @Nullable LogFilter filter;
+
+    private int blocks;
+    private long readBytes;
 
     private SubscriptionTurn(Request.Call call, String id, Admitted at) {
         this.id = id;
@@ -47,7 +52,6 @@ final class SubscriptionTurn {
             case "logs" -> params.get(1, value -> Params.isAbsent(value) ? LogFilter.ALL : LogFilter.parse(value));
             default -> throw new RpcException(INVALID_PARAMS, "the subscriptions are newHeads and logs");
         };
-        results.allowOneLargeTransaction();
     }
 
     static String firstPosition(String id) {
@@ -66,71 +70,83 @@ final class SubscriptionTurn {
     }
 
     private Reply from(@Nullable BlockLocator locator, Request.Call call) {
-        BlockHeader tip = snapshot.header();
-        BlockName last = BlockName.of(tip);
         if (locator == null) {
             RpcReplies reply = new RpcReplies(false);
             reply.result(call, () -> reply.results.json.text(id));
             json.raw(reply.finish()).raw("\n");
-        } else {
-            last = undoFork(locator);
-            for (int blocks = 0;
-                    last.height() < tip.height() && blocks < MOST_BLOCKS && json.length() < USUAL_BYTES;
-                    blocks++) {
-                BlockHeader block = chain.blockAt(last.height() + 1);
-                notifyOf(block, false);
-                last = BlockName.of(block);
-            }
+            return end(BlockLocator.at(BlockName.of(snapshot.header()), at));
         }
-        String position = firstPosition(id)
-                + (locator != null && locator.last().equals(last) ? locator : BlockLocator.at(last, at));
+        BlockLocator.Fork fork = locator.fork(snapshot);
+        if (fork == null) {
+            return end(
+                    locator.last().height() == snapshot.header().height()
+                            ? locator
+                            : sendFrom(locator.last().height() + 1));
+        }
+        long lowestHeight = fork.abandoned().getLast().height();
+        if (fork.ancestor() == null && !isFirstHeight(lowestHeight)) {
+            throw new HistoryUnavailableException("this replica lacks an abandoned block", null);
+        }
+        // Newest first, so that a turn may end after any block: what is left is a shorter branch, whatever the tip
+        // does.
+        for (int undone = 0; filter != null && undone < fork.abandoned().size(); undone++) {
+            if (isFull()) {
+                return end(locator.without(undone, fork));
+            }
+            notifyOf(ChainView.stored(snapshot, fork.abandoned().get(undone)), true);
+        }
+        return end(isFull() && fork.ancestor() != null ? BlockLocator.at(fork.ancestor(), at) : sendFrom(lowestHeight));
+    }
+
+    /** A fork may replace the fleet's first block, and the branches then have no stored block in common. */
+    private boolean isFirstHeight(long height) {
+        return snapshot.block(height) != null && snapshot.block(height - 1) == null;
+    }
+
+    /** Sends the block at that height, and more while there is room. Returns where the client then is. */
+    private BlockLocator sendFrom(long firstHeight) {
+        BlockHeader tip = snapshot.header();
+        BlockHeader last = tip;
+        for (long step = 0; step <= tip.height() - firstHeight && (step == 0 || !isFull()); step++) {
+            last = chain.blockAt(firstHeight + step);
+            notifyOf(last, false);
+        }
+        return BlockLocator.at(BlockName.of(last), at);
+    }
+
+    private boolean isFull() {
+        return blocks >= MOST_BLOCKS || json.length() >= USUAL_BYTES || readBytes >= USUAL_READ_BYTES;
+    }
+
+    private Reply end(BlockLocator reached) {
+        boolean behind = !reached.last().equals(BlockName.of(snapshot.header()));
         return new Reply(
                 Status.PARTIAL.code,
                 true,
-                Turn.end(json, position, last.height() < tip.height()).toBytes());
-    }
-
-    /** Takes back the logs of abandoned blocks, oldest first as geth does, and returns the block to go on from. */
-    private BlockName undoFork(BlockLocator locator) {
-        BlockLocator.Fork fork = locator.fork(snapshot);
-        if (fork == null) {
-            return locator.last();
-        }
-        for (BlockName abandoned :
-                filter == null ? List.<BlockName>of() : fork.abandoned().reversed()) {
-            notifyOf(known(snapshot.storedBlock(abandoned.hash())), true);
-        }
-        return known(fork.ancestor());
+                Turn.end(json, firstPosition(id) + reached, behind).toBytes());
     }
 
     private void notifyOf(BlockHeader block, boolean removed) {
+        blocks++;
+        results.allowOneLargeTransaction();
         if (filter == null) {
             begin();
             objects.openHeader(block, chain.member(block));
             json.raw("}}}\n");
         } else {
-            chain.forEachTransactionUncounted(
-                    block,
-                    filter.slices(chain.member(block)),
-                    0,
-                    stored -> filter.forEachMatch(stored, log -> {
-                        begin();
-                        objects.log(stored, log, removed);
-                        json.raw("}}\n");
-                    }));
+            chain.forEachTransactionUncounted(block, filter.slices(chain.member(block)), 0, stored -> {
+                readBytes += stored.transaction().weightBytes();
+                filter.forEachMatch(stored, log -> {
+                    begin();
+                    objects.log(stored, log, removed);
+                    json.raw("}}\n");
+                });
+            });
         }
     }
 
     private void begin() {
         json.raw("{\"jsonrpc\":\"2.0\",\"method\":\"eth_subscription\",\"params\":{\"subscription\":\"");
         json.raw(id).raw("\",\"result\":");
-    }
-
-    /** A replica that joined after a branch was abandoned may lack it, and another must then take the turn. */
-    private static <T> T known(@Nullable T value) {
-        if (value == null) {
-            throw new HistoryUnavailableException("this replica lacks an abandoned block", null);
-        }
-        return value;
     }
 }

@@ -7,29 +7,34 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.ChannelFailures;
+import tipfleet.serving.admission.FairBudget;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
@@ -39,6 +44,7 @@ import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
+import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.Upgrade;
 
 /**
@@ -50,34 +56,54 @@ import tipfleet.serving.http.Upgrade;
 final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame> {
     static final int MAX_SUBSCRIPTIONS = 32;
 
+    private static final Refused NO_ROOM_FOR_FILTER =
+            new Refused("overloaded", "this server has no room for another large filter; retry, or make it smaller");
     private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     /** For a client that is silent or leaves an answer unread, and for a subscription that is refused again and again. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** For the client to read why the socket ends. Closing on one that is still sending would reset the connection. */
+    private static final long CLOSING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The objects of a queued message. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
     private final Channel channel;
     private final Backend backend;
-    private final Semaphore unsentBytes;
+    private final SocketMemory memory;
+    private final InetAddress client;
     private final Map<String, Subscription> subscriptions = new HashMap<>();
     private final Queue<Runnable> work = new ArrayDeque<>();
     private int queuedMessages;
+
+    /** The weight of the queued messages, with the one that is being answered. */
+    private long messageBytes;
+
+    private int answeringBytes;
+    private int reservedBytes;
     private boolean busy;
     private boolean closing;
     private boolean sending;
-    private long sentNanos;
-    private long heardNanos = System.nanoTime();
-    private long pingedNanos = heardNanos;
+    private long sendDeadlineNanos;
+    private long heardNanos;
+    private long pingedNanos;
 
-    /** @param unsentBytes the room that all the port's sockets share */
-    WebSocketSession(Channel channel, Backend backend, Semaphore unsentBytes) {
+    WebSocketSession(Channel channel, Backend backend, SocketMemory memory) {
         this.channel = channel;
         this.backend = backend;
-        this.unsentBytes = unsentBytes;
+        this.memory = memory;
+        client = FairBudget.clientOf(channel);
+        heardNanos = nowNanos();
+        pingedNanos = heardNanos;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
-        heardNanos = System.nanoTime();
+        if (closing) {
+            return;
+        }
+        heardNanos = nowNanos();
         byte[] content = ByteBufUtil.getBytes(frame.content());
         switch (frame) {
             case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
@@ -87,22 +113,27 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                     channel.writeAndFlush(new PongWebSocketFrame(Unpooled.wrappedBuffer(content)));
                 }
             }
-            default -> {
-                queuedMessages++;
-                channel.config().setAutoRead(false);
-                enqueue(() -> {
-                    channel.config().setAutoRead(--queuedMessages == 0);
-                    received(content);
-                });
-            }
+            default -> queue(content);
         }
     }
 
     @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        forget();
+    }
+
+    @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        long nowNanos = System.nanoTime();
-        if (nowNanos - heardNanos > PATIENCE_NANOS || (sending && nowNanos - sentNanos > PATIENCE_NANOS)) {
+        long nowNanos = nowNanos();
+        if (sending || !channel.config().isAutoRead()) {
+            // A ping waits behind what is being sent, and a pong behind the messages that have not been read.
+            heardNanos = nowNanos;
+        }
+        if (nowNanos - heardNanos > (closing ? CLOSING_NANOS : PATIENCE_NANOS)
+                || (sending && nowNanos - sendDeadlineNanos > 0)) {
             channel.close();
+        } else if (closing) {
+            return;
         } else if (event == Upgrade.Event.DRAINING) {
             enqueue(() -> close(WebSocketCloseStatus.SERVICE_RESTART, "this server is stopping"));
         } else if (!subscriptions.isEmpty() && backend.ledgerLost()) {
@@ -120,10 +151,40 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         ChannelFailures.log(context, cause);
         close(
-                cause instanceof TooLongFrameException
-                        ? WebSocketCloseStatus.MESSAGE_TOO_BIG
-                        : WebSocketCloseStatus.INTERNAL_SERVER_ERROR,
+                switch (cause) {
+                    case TooLongFrameException _ -> WebSocketCloseStatus.MESSAGE_TOO_BIG;
+                    case CorruptedWebSocketFrameException corrupt -> corrupt.closeStatus();
+                    default -> WebSocketCloseStatus.INTERNAL_SERVER_ERROR;
+                },
                 "");
+    }
+
+    private void queue(byte[] message) {
+        int weight = message.length + MESSAGE_OVERHEAD_BYTES;
+        if (!memory.messages().tryTake(client, beyondFree(messageBytes + weight) - beyondFree(messageBytes))) {
+            close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many messages are waiting for their answers");
+            return;
+        }
+        messageBytes += weight;
+        queuedMessages++;
+        channel.config().setAutoRead(false);
+        enqueue(() -> {
+            answeringBytes = weight;
+            channel.config().setAutoRead(--queuedMessages == 0);
+            received(message);
+        });
+    }
+
+    private void releaseMessages(long bytes) {
+        if (messageBytes > SocketMemory.FREE_MESSAGE_BYTES) {
+            memory.messages().add(client, beyondFree(messageBytes - bytes) - beyondFree(messageBytes));
+        }
+        messageBytes -= bytes;
+        answeringBytes = 0;
+    }
+
+    private static long beyondFree(long messageBytes) {
+        return Math.max(0, messageBytes - SocketMemory.FREE_MESSAGE_BYTES);
     }
 
     private void received(byte[] body) {
@@ -138,7 +199,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 return;
             }
             if (call.method().equals("eth_unsubscribe")) {
-                reply(call, () -> subscriptions.remove(new Params(call.params(), 1, 1).get(0, Params::text)) != null);
+                reply(call, () -> unsubscribe(new Params(call.params(), 1, 1).get(0, Params::text)));
                 return;
             }
         }
@@ -156,27 +217,61 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         ThreadLocalRandom random = ThreadLocalRandom.current();
         Subscription subscription =
                 new Subscription("0x%016x%016x".formatted(random.nextLong(), random.nextLong()), body);
+        if (!memory.filters().tryTake(client, subscription.sharedBytes())) {
+            refuse(body, NO_ROOM_FOR_FILTER);
+            return;
+        }
+        // It takes no turn before its reply has been sent, since turns queue behind this message.
+        subscriptions.put(subscription.id, subscription);
         ask(
                 subscription.nextCall(),
                 answer -> {
                     if (answer.status() == Status.PARTIAL) {
-                        subscriptions.put(subscription.id, subscription);
                         subscription.took(answer);
                     } else {
+                        unsubscribe(subscription.id);
                         send(answer.copy().body());
                     }
                 },
-                refused -> refuse(body, refused));
+                refused -> {
+                    unsubscribe(subscription.id);
+                    refuse(body, refused);
+                });
+    }
+
+    private boolean unsubscribe(String id) {
+        Subscription ended = subscriptions.remove(id);
+        if (ended != null) {
+            memory.filters().add(client, -ended.sharedBytes());
+        }
+        return ended != null;
     }
 
     private void reply(Request.Call call, BooleanSupplier result) {
         RpcReplies replies = new RpcReplies(false);
         replies.result(call, () -> replies.results.json.raw(Boolean.toString(result.getAsBoolean())));
-        send(ByteBuffer.wrap(replies.finish()));
+        sendOwn(replies.finish());
     }
 
     private void refuse(byte[] body, Refused refused) {
-        send(ByteBuffer.wrap(new JsonRpc().refuse(body, refused.message())));
+        sendOwn(new JsonRpc().refuse(body, refused.message()));
+    }
+
+    /** Sends a reply that no backend made. It is large only if the message's ids were. */
+    private void sendOwn(byte[] reply) {
+        if (tryReserve(reply.length)) {
+            send(ByteBuffer.wrap(reply));
+        } else {
+            close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many answers are waiting for their clients");
+        }
+    }
+
+    /** A small send takes no shared room, so that those who leave large ones unread cannot cut off the rest. */
+    private boolean tryReserve(int bytes) {
+        if (bytes > Recipient.PIECE_BYTES && memory.unsent().tryTake(client, bytes)) {
+            reservedBytes = bytes;
+        }
+        return bytes <= Recipient.PIECE_BYTES || reservedBytes > 0;
     }
 
     /** Either outcome must end in {@link #send}, {@link #done} or {@link #close}. */
@@ -188,27 +283,35 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             }
 
             @Override
+            public InetAddress client() {
+                return client;
+            }
+
+            @Override
             public void answered(@Nullable TipName tip, Answer answer) {
-                onAnswer.accept(answer);
+                if (closing) {
+                    return;
+                }
+                if (tryReserve(answer.body().remaining())) {
+                    onAnswer.accept(answer);
+                } else {
+                    onRefusal.accept(Refusals.NO_ROOM);
+                }
             }
 
             @Override
             public void refused(Refused refused) {
-                onRefusal.accept(refused);
+                if (!closing) {
+                    onRefusal.accept(refused);
+                }
             }
         });
     }
 
     /** Sends each line as a message, and goes on when the socket has taken them. The bytes must not change. */
     private void send(ByteBuffer lines) {
-        // A small send takes no shared room, so that those who leave large ones unread cannot cut off the rest.
-        int size = lines.remaining() > Recipient.PIECE_BYTES ? lines.remaining() : 0;
-        if (closing || !unsentBytes.tryAcquire(size)) {
-            close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many answers are waiting for their clients");
-            return;
-        }
         sending = true;
-        sentNanos = System.nanoTime();
+        sendDeadlineNanos = nowNanos() + PATIENCE_NANOS + QueryLimits.readingNanos(lines.remaining());
         ChannelFuture sent = channel.newSucceededFuture();
         for (ByteBuf rest = Unpooled.wrappedBuffer(lines);
                 rest.isReadable();
@@ -220,7 +323,6 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         channel.flush();
         sent.addListener(_ -> {
             sending = false;
-            unsentBytes.release(size);
             done();
         });
     }
@@ -234,17 +336,51 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     /** Starts the next piece of work, in a task of its own, since answers can come at once and would nest. */
     private void done() {
+        releaseSent();
+        releaseMessages(answeringBytes);
         Runnable next = closing || !channel.isActive() ? null : work.poll();
         busy = next != null;
         if (next != null) {
-            channel.eventLoop().execute(next);
+            channel.eventLoop().execute(() -> {
+                if (!closing) {
+                    next.run();
+                }
+            });
         }
     }
 
     private void close(WebSocketCloseStatus status, String reason) {
         if (!closing) {
-            closing = true;
-            channel.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
+            forget();
+            heardNanos = nowNanos();
+            channel.config().setAutoRead(true);
+            channel.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(_ -> {
+                if (channel instanceof DuplexChannel socket) {
+                    socket.shutdownOutput();
+                }
+            });
+        }
+    }
+
+    /** Takes no more work, and gives back all room but that of what is being sent. */
+    private void forget() {
+        closing = true;
+        work.clear();
+        releaseMessages(messageBytes);
+        List.copyOf(subscriptions.keySet()).forEach(this::unsubscribe);
+        if (!sending) {
+            releaseSent();
+        }
+    }
+
+    private long nowNanos() {
+        return channel.eventLoop().ticker().nanoTime();
+    }
+
+    private void releaseSent() {
+        if (reservedBytes > 0) {
+            memory.unsent().add(client, -reservedBytes);
+            reservedBytes = 0;
         }
     }
 
@@ -253,12 +389,16 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         private final Bytes request;
         private String position;
         private boolean queued;
-        private long answeredNanos;
+        private long refusedSinceNanos = Timing.NEVER;
 
         Subscription(String id, byte[] request) {
             this.id = id;
             this.request = Bytes.wrap(request);
             position = SubscriptionTurn.firstPosition(id);
+        }
+
+        int sharedBytes() {
+            return Math.max(0, request.length() - SocketMemory.FREE_FILTER_BYTES);
         }
 
         Call nextCall() {
@@ -280,7 +420,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             }
             Turn turn = Turn.of(answer.copy());
             position = turn.position();
-            answeredNanos = System.nanoTime();
+            refusedSinceNanos = Timing.NEVER;
             if (turn.behind()) {
                 wake();
             }
@@ -298,7 +438,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
         /** The position stays, so the next turn misses nothing. */
         private void refused(Refused refused) {
-            if (System.nanoTime() - answeredNanos > PATIENCE_NANOS) {
+            refusedSinceNanos = Math.min(refusedSinceNanos, nowNanos());
+            if (nowNanos() - refusedSinceNanos > PATIENCE_NANOS) {
                 close(WebSocketCloseStatus.TRY_AGAIN_LATER, refused.code());
             } else {
                 done();

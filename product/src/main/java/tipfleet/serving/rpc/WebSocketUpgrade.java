@@ -20,8 +20,10 @@ import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Semaphore;
+import tipfleet.runtime.net.PausedReads;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.api.Bodies;
@@ -34,11 +36,13 @@ public final class WebSocketUpgrade implements Upgrade {
     /** Room for a filter of 1,000 addresses and 1,000 topics. */
     static final int MAX_MESSAGE_BYTES = 128 << 10;
 
-    private static final int MAX_UNSENT_BYTES = 96 << 20;
+    /** Each fragment is kept as objects of some 200 bytes until they are joined, however short it is. */
+    private static final int MAX_KEPT_FRAGMENTS = 32;
+
     private static final String VERSION = "13";
 
-    private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
-    private final Semaphore unsentBytes = new Semaphore(MAX_UNSENT_BYTES);
+    private final FairBudget sockets = new FairBudget(MAX_SOCKETS);
+    private final SocketMemory memory = new SocketMemory();
 
     @Override
     public String protocol() {
@@ -47,16 +51,17 @@ public final class WebSocketUpgrade implements Upgrade {
 
     @Override
     public void take(Channel channel, HttpRequest request, Backend backend) {
+        InetAddress client = FairBudget.clientOf(channel);
         // Netty's handshaker finds its place in the pipeline by these two.
         channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder());
         if (!new QueryStringDecoder(request.uri()).rawPath().equals("/rpc")) {
             end(channel, HttpResponseStatus.NOT_FOUND, new Bodies().rejection("unknown_route", "WebSocket is at /rpc"));
         } else if (!VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
             reject(channel);
-        } else if (!sockets.tryAcquire()) {
+        } else if (!sockets.tryTake(client, 1)) {
             end(channel, HttpResponseStatus.SERVICE_UNAVAILABLE, new Bodies().refusal(Refusals.CONNECTIONS));
         } else {
-            channel.closeFuture().addListener(_ -> sockets.release());
+            channel.closeFuture().addListener(_ -> sockets.add(client, -1));
             open(channel, request, backend);
         }
     }
@@ -66,6 +71,7 @@ public final class WebSocketUpgrade implements Upgrade {
         whole.headers().set(request.headers());
         var limits = WebSocketDecoderConfig.newBuilder()
                 .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+                .closeOnProtocolViolation(false)
                 .build();
         try {
             new WebSocketServerHandshaker13(request.uri(), null, limits)
@@ -75,11 +81,11 @@ public final class WebSocketUpgrade implements Upgrade {
             reject(channel);
             return;
         }
+        var messages = new WebSocketFrameAggregator(MAX_MESSAGE_BYTES);
+        messages.setMaxCumulationBufferComponents(MAX_KEPT_FRAGMENTS);
+        PausedReads.enforce(channel);
         channel.pipeline()
-                .addLast(
-                        new Utf8FrameValidator(),
-                        new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
-                        new WebSocketSession(channel, backend, unsentBytes));
+                .addLast(new Utf8FrameValidator(false), messages, new WebSocketSession(channel, backend, memory));
     }
 
     private static void reject(Channel channel) {

@@ -4,11 +4,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.BlockName;
 import tipfleet.serving.rpc.Request.Call;
+import tipfleet.serving.upstream.UpstreamNode.NodeReply;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -49,10 +53,14 @@ final class NodeCalls {
     }
 
     private final UpstreamNode node;
-    private final long startNanos = System.nanoTime();
+    private final BooleanSupplier clientWaits;
 
-    NodeCalls(UpstreamNode node) {
+    /** The longest that a call has waited in vain. Later calls that would wait no longer are not made. */
+    private final AtomicLong silentNanos = new AtomicLong();
+
+    NodeCalls(UpstreamNode node, BooleanSupplier clientWaits) {
         this.node = node;
+        this.clientWaits = clientWaits;
     }
 
     /** Runs the call at that block, which a node on another branch, or behind, cannot mistake for any other. */
@@ -64,35 +72,45 @@ final class NodeCalls {
             params.remove(place);
         }
         params.insertPOJO(place, byHash);
-        JsonNode reply = ask(new RpcCall(call.method(), params), PATIENCE).orElseThrow(NodeCalls::noAnswer);
-        JsonNode error = reply.path("error");
-        if (!reply.hasNonNull("error")) {
-            return CallOutcome.of(reply, true);
+        RpcCall pinned = new RpcCall(call.method(), params);
+        CallOutcome outcome = runPinned(pinned);
+        if (outcome.ofTip()) {
+            return outcome;
         }
+        // No code tells a call that is wrong from a block that the node lacks, so ask something that cannot be wrong.
+        boolean hasState = ask(RpcCall.of("eth_getBalance", new Address(0, 0, 0).toString(), byHash), PATIENCE)
+                .reply()
+                .filter(probe -> probe.hasNonNull("result"))
+                .isPresent();
+        if (!hasState && tip.height() - block.height() < RECENT_BLOCKS) {
+            throw noAnswer();
+        }
+        // The block may have reached the node only after the call, so just an error from after the probe is the call's
+        // own.
+        return hasState ? runPinned(pinned) : outcome;
+    }
+
+    private CallOutcome runPinned(RpcCall call) throws InterruptedException {
+        JsonNode reply = ask(call, PATIENCE).reply().orElseThrow(NodeCalls::noAnswer);
+        JsonNode error = reply.path("error");
         if (error.path("code").intValue(0) == REVERTED) {
             // Clients word a revert differently, but its data says it all.
             CallOutcome reverted = CallOutcome.error(REVERTED, "execution reverted", true);
             reverted.value().asObject().put("data", error.path("data").stringValue("0x"));
             return reverted;
         }
-        // No code tells a call that is wrong from a block that the node lacks, so ask something that cannot be wrong.
-        boolean hasState = ask(RpcCall.of("eth_getBalance", new Address(0, 0, 0).toString(), byHash), PATIENCE)
-                .filter(probe -> probe.hasNonNull("result"))
-                .isPresent();
-        if (!hasState && tip.height() - block.height() < RECENT_BLOCKS) {
-            throw noAnswer();
-        }
-        return CallOutcome.of(reply, false);
+        return CallOutcome.of(reply, !reply.hasNonNull("error"));
     }
 
     /** @param mayRefuse false if the request sends a transaction, since clients repeat a refused request unasked */
     CallOutcome passed(Call call, boolean mayRefuse) throws InterruptedException {
         Object params = call.params().isContainer() ? call.params() : List.of();
-        Optional<JsonNode> reply = ask(new RpcCall(call.method(), params), PATIENCE);
-        if (reply.isEmpty() && mayRefuse) {
+        NodeReply asked = ask(new RpcCall(call.method(), params), PATIENCE);
+        if (asked.reply().isEmpty() && (mayRefuse || !asked.mayBeTaken())) {
             throw noAnswer();
         }
-        return reply.map(given -> CallOutcome.of(given, false))
+        return asked.reply()
+                .map(given -> CallOutcome.of(given, false))
                 .orElseGet(() -> CallOutcome.error(
                         INTERNAL_ERROR, "the upstream node did not answer, and may or may not have taken this", false));
     }
@@ -103,6 +121,7 @@ final class NodeCalls {
      */
     Optional<CallOutcome> pending(Call call, BlockName tip) throws InterruptedException {
         return ask(new RpcCall(call.method(), call.params()), POOL_PATIENCE)
+                .reply()
                 .map(reply -> reply.path("result"))
                 .filter(found -> found.isObject() && !isAtOrBelow(found.path("blockNumber"), tip))
                 .map(found -> new CallOutcome("result", asPending(found.asObject()), false));
@@ -124,8 +143,17 @@ final class NodeCalls {
                 .without("blockTimestamp");
     }
 
-    private Optional<JsonNode> ask(RpcCall call, Duration patience) throws InterruptedException {
-        return node.call(call, startNanos + patience.toNanos());
+    /** Each call has its own time, so a long batch is whole, and a silent node still costs a request only one wait. */
+    private NodeReply ask(RpcCall call, Duration patience) throws InterruptedException {
+        if (silentNanos.get() >= patience.toNanos() || !clientWaits.getAsBoolean()) {
+            return NodeReply.NOT_TAKEN;
+        }
+        long startNanos = System.nanoTime();
+        NodeReply asked = node.call(call, patience);
+        if (asked.reply().isEmpty() && System.nanoTime() - startNanos >= patience.toNanos()) {
+            silentNanos.accumulateAndGet(patience.toNanos(), Math::max);
+        }
+        return asked;
     }
 
     private static RefusalException noAnswer() {

@@ -11,6 +11,8 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.RefusalException;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.BlockName;
 import tipfleet.serving.rpc.Request;
@@ -43,6 +45,7 @@ final class SplitRequest {
     private static final int INVALID_PARAMS = -32602;
     private static final int NOT_FOUND = -32001;
     private static final int TOO_LARGE = -32003;
+    private static final int REFUSED = -32005;
     private static final String LATEST = "eth_blockNumber";
 
     /** Posts a batch to the replicas, or throws {@link RefusalException}. */
@@ -58,8 +61,12 @@ final class SplitRequest {
     private record Step(
             Entry entry, Destination destination, @Nullable Integer place) {}
 
-    /** The outcome is null if the replicas' reply stands. */
-    private record Done(Step step, @Nullable CallOutcome outcome) {}
+    /**
+     * @param rendered the reply; null if the replicas' stands
+     * @param keptBytes how much of it is counted in the request's memory
+     */
+    @SuppressWarnings("ArrayRecordComponent") // It is only written out.
+    private record Done(Step step, byte @Nullable [] rendered, int keptBytes, boolean ofTip) {}
 
     private final boolean batch;
     private final List<Step> steps = new ArrayList<>();
@@ -75,19 +82,43 @@ final class SplitRequest {
         return steps.stream().anyMatch(step -> step.destination() == destination);
     }
 
-    Merged answer(Replicas replicas, UpstreamNode node) throws InterruptedException {
+    Merged answer(Replicas replicas, NodeCalls calls, RequestMemory memory) throws InterruptedException {
         ReplicaReplies local = forReplicas.isEmpty() ? null : replicas.post(JSON.writeValueAsBytes(forReplicas));
-        NodeCalls calls = new NodeCalls(node);
-        boolean sends = steps.stream()
-                .anyMatch(step ->
-                        step.entry() instanceof Call call && call.method().equals(UpstreamMethods.SEND));
-        ResponseBody body = new ResponseBody(local);
+        boolean sends = steps.stream().anyMatch(SplitRequest::isSend);
+        ResponseBody body = new ResponseBody(local, memory);
         // A sender's transactions must reach the node in the order of their nonces.
         steps.stream()
                 .gather(Gatherers.mapConcurrent(
-                        sends ? 1 : CALLS_AT_ONCE, step -> new Done(step, run(step, local, calls, !sends))))
+                        sends ? 1 : CALLS_AT_ONCE, step -> keep(step, run(step, local, calls, !sends), memory, !sends)))
                 .forEachOrdered(body::add);
         return body.finish();
+    }
+
+    private static Done keep(Step step, @Nullable CallOutcome outcome, RequestMemory memory, boolean mayRefuse) {
+        if (outcome == null || step.entry().isNotification()) {
+            return new Done(step, null, 0, true);
+        }
+        byte[] rendered = render(step.entry().id(), outcome);
+        if (memory.tryKeep(rendered.length)) {
+            return new Done(step, rendered, rendered.length, outcome.ofTip());
+        }
+        if (mayRefuse) {
+            throw new RefusalException(Upstream.BUSY);
+        }
+        // A send's reply is short, and its client must hear it.
+        return new Done(step, isSend(step) ? rendered : render(step.entry().id(), refusal(Upstream.BUSY)), 0, false);
+    }
+
+    private static boolean isSend(Step step) {
+        return step.entry() instanceof Call call && call.method().equals(UpstreamMethods.SEND);
+    }
+
+    private static CallOutcome refusal(Refused refused) {
+        return CallOutcome.error(REFUSED, refused.message(), false);
+    }
+
+    private static byte[] render(JsonNode id, CallOutcome outcome) {
+        return JSON.writeValueAsBytes(envelope(id).set(outcome.member(), outcome.value()));
     }
 
     private void plan(Entry entry) {
@@ -148,7 +179,7 @@ final class SplitRequest {
             if (mayRefuse) {
                 throw e;
             }
-            return CallOutcome.error(-32005, e.refused.message(), false);
+            return refusal(e.refused);
         } catch (InterruptedException e) {
             // Another call of the request has been refused, or the gateway is stopping.
             throw new CancellationException();
@@ -196,10 +227,12 @@ final class SplitRequest {
     private final class ResponseBody {
         private final ByteArrayOutputStream out = new ByteArrayOutputStream();
         private final @Nullable ReplicaReplies local;
+        private final RequestMemory memory;
         private boolean ofTip = true;
         private long nodeBytes;
 
-        ResponseBody(@Nullable ReplicaReplies local) {
+        ResponseBody(@Nullable ReplicaReplies local, RequestMemory memory) {
+            this.memory = memory;
             this.local = local;
         }
 
@@ -210,19 +243,21 @@ final class SplitRequest {
             if (batch) {
                 out.write(out.size() == 0 ? '[' : ',');
             }
-            CallOutcome outcome = done.outcome();
-            if (outcome == null) {
+            byte[] rendered = done.rendered();
+            if (rendered == null) {
                 out.writeBytes(reply(done.step(), local));
                 return;
             }
-            ofTip &= outcome.ofTip();
-            JsonNode id = done.step().entry().id();
-            byte[] bytes = render(id, outcome);
-            nodeBytes += bytes.length;
-            out.writeBytes(
-                    nodeBytes <= MAX_NODE_BYTES
-                            ? bytes
-                            : render(id, CallOutcome.error(TOO_LARGE, "the batch's results are too large", true)));
+            ofTip &= done.ofTip();
+            nodeBytes += rendered.length;
+            if (nodeBytes <= MAX_NODE_BYTES || isSend(done.step())) {
+                out.writeBytes(rendered);
+            } else {
+                memory.forget(done.keptBytes());
+                out.writeBytes(render(
+                        done.step().entry().id(),
+                        CallOutcome.error(TOO_LARGE, "the batch's results are too large", true)));
+            }
         }
 
         Merged finish() {
@@ -230,10 +265,6 @@ final class SplitRequest {
                 out.write(']');
             }
             return new Merged(ofTip && local != null ? local.tip() : null, out.toByteArray());
-        }
-
-        private static byte[] render(JsonNode id, CallOutcome outcome) {
-            return JSON.writeValueAsBytes(envelope(id).set(outcome.member(), outcome.value()));
         }
     }
 }

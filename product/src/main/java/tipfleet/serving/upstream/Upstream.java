@@ -7,11 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.admission.FairBudget;
+import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
@@ -30,10 +31,15 @@ import tipfleet.serving.upstream.UpstreamMethods.Destination;
 public final class Upstream implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
     private static final int MAX_REQUESTS = 128;
-    private static final Refused BUSY = new Refused("upstream", "too many requests wait for the upstream node; retry");
+
+    /** Room for the largest request with the largest replies. */
+    private static final int MAX_KEPT_BYTES = 80 << 20;
+
+    static final Refused BUSY = new Refused("upstream", "too many requests wait for the upstream node; retry");
 
     private final UpstreamNode node;
-    private final Semaphore slots = new Semaphore(MAX_REQUESTS);
+    private final FairBudget slots = new FairBudget(MAX_REQUESTS);
+    private final FairBudget keptBytes = new FairBudget(MAX_KEPT_BYTES);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public Upstream(URI url) {
@@ -91,12 +97,17 @@ public final class Upstream implements AutoCloseable {
         private Runnable outcome(Call call, Recipient recipient) {
             SplitRequest request = new SplitRequest(Request.parse(call.body().array()));
             boolean needsNode = request.has(Destination.PINNED) || request.has(Destination.PASSED);
-            if (!(needsNode || request.has(Destination.LOCAL_OR_POOL)) || !slots.tryAcquire()) {
-                // A node that hangs must not take away what the replicas can answer.
-                return needsNode ? () -> recipient.refused(BUSY) : () -> replicas.answer(call, recipient);
+            // A node that hangs must not take away what the replicas can answer.
+            Runnable without = needsNode ? () -> recipient.refused(BUSY) : () -> replicas.answer(call, recipient);
+            if (!(needsNode || request.has(Destination.LOCAL_OR_POOL)) || !slots.tryTake(recipient.client(), 1)) {
+                return without;
             }
-            try {
-                Merged merged = request.answer(batch -> post(batch, recipient), node);
+            try (RequestMemory memory = new RequestMemory(keptBytes, recipient.client())) {
+                if (!memory.tryKeepParsed(call.body().array())) {
+                    return without;
+                }
+                Merged merged = request.answer(
+                        batch -> post(batch, recipient, memory), new NodeCalls(node, recipient::isWaiting), memory);
                 Status status = merged.body().length == 0 ? Status.NO_CONTENT : Status.OK;
                 return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));
             } catch (RefusalException e) {
@@ -107,15 +118,15 @@ public final class Upstream implements AutoCloseable {
                 LOG.error("a request for the upstream node failed", e);
                 return () -> recipient.refused(Refusals.FAILED);
             } finally {
-                slots.release();
+                slots.add(recipient.client(), -1);
             }
         }
 
-        private ReplicaReplies post(byte[] batch, Recipient client) throws InterruptedException {
+        private ReplicaReplies post(byte[] batch, Recipient client, RequestMemory memory) throws InterruptedException {
             if (!client.isWaiting()) {
                 throw new RefusalException(Refusals.HUNG_UP);
             }
-            AwaitedAnswer awaited = new AwaitedAnswer();
+            AwaitedAnswer awaited = new AwaitedAnswer(memory);
             onLoop(() -> replicas.answer(Call.rpc(batch), awaited));
             return awaited.get();
         }
@@ -130,6 +141,11 @@ public final class Upstream implements AutoCloseable {
         private record Given(@Nullable TipName tip, Answer answer) {}
 
         private final CompletableFuture<Given> given = new CompletableFuture<>();
+        private final RequestMemory memory;
+
+        AwaitedAnswer(RequestMemory memory) {
+            this.memory = memory;
+        }
 
         @Override
         public boolean isWaiting() {
@@ -138,7 +154,11 @@ public final class Upstream implements AutoCloseable {
 
         @Override
         public void answered(@Nullable TipName tip, Answer answer) {
-            given.complete(new Given(tip, answer.copy()));
+            if (memory.tryKeep(answer.body().remaining())) {
+                given.complete(new Given(tip, answer.copy()));
+            } else {
+                refused(BUSY);
+            }
         }
 
         @Override

@@ -35,26 +35,35 @@ final class UpstreamNode implements AutoCloseable {
         endpoint = new RpcEndpoint(url, MAX_REPLY_BYTES);
     }
 
-    /** The reply, with its result or its error. Empty if none came in time, or the node limits its rate. */
-    Optional<JsonNode> call(RpcCall call, long deadlineNanos) throws InterruptedException {
-        if (System.nanoTime() - deadlineNanos >= 0
-                || !slots.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-            return Optional.empty();
+    /**
+     * What came of one call.
+     *
+     * @param reply with its result or its error; empty if none came in time, or the node limits its rate
+     * @param mayBeTaken false if the call was not sent, or the node turned it away
+     */
+    record NodeReply(Optional<JsonNode> reply, boolean mayBeTaken) {
+        static final NodeReply NOT_TAKEN = new NodeReply(Optional.empty(), false);
+    }
+
+    /** Waits that long for a turn, and as long again for the node. */
+    NodeReply call(RpcCall call, Duration patience) throws InterruptedException {
+        if (!slots.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+            return NodeReply.NOT_TAKEN;
         }
         try {
-            RpcResponse response = endpoint.send(List.of(call), Duration.ofNanos(deadlineNanos - System.nanoTime()));
+            RpcResponse response = endpoint.send(List.of(call), patience);
             JsonNode reply = response.replies().get(0);
-            if (reply == null
-                    || response.status() == TOO_MANY_REQUESTS
-                    || reply.at("/error/code").intValue(0) == LIMIT_EXCEEDED) {
-                return failed("HTTP " + response.status() + " with no usable reply");
+            boolean limited = response.status() == TOO_MANY_REQUESTS
+                    || (reply != null && reply.at("/error/code").intValue(0) == LIMIT_EXCEEDED);
+            if (reply == null || limited) {
+                return failed("HTTP " + response.status() + " with no usable reply", !limited);
             }
             if (!answering.getAndSet(true)) {
                 LOG.info("the upstream node {} answers again", endpoint);
             }
-            return Optional.of(reply);
+            return new NodeReply(Optional.of(reply), true);
         } catch (IOException e) {
-            return failed(String.valueOf(e.getMessage()));
+            return failed(String.valueOf(e.getMessage()), true);
         } finally {
             slots.release();
         }
@@ -65,10 +74,10 @@ final class UpstreamNode implements AutoCloseable {
         endpoint.close();
     }
 
-    private Optional<JsonNode> failed(String why) {
+    private NodeReply failed(String why, boolean mayBeTaken) {
         if (answering.getAndSet(false)) {
             LOG.warn("the upstream node {} does not answer: {}", endpoint, why);
         }
-        return Optional.empty();
+        return new NodeReply(Optional.empty(), mayBeTaken);
     }
 }

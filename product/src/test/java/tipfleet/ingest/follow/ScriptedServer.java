@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A JSON-RPC server on loopback whose answers the test decides. It answers a batch in reverse, as servers may. */
-final class ScriptedServer implements AutoCloseable {
+public final class ScriptedServer implements AutoCloseable {
     static final JsonMapper JSON = new JsonMapper(JsonFactory.builder()
             .streamWriteConstraints(
                     StreamWriteConstraints.builder().maxNestingDepth(3_000).build())
@@ -31,11 +31,11 @@ final class ScriptedServer implements AutoCloseable {
     }
 
     /** Thrown by a script to answer a call with an error. */
-    static final class RpcError extends RuntimeException {
+    public static final class RpcError extends RuntimeException {
         private static final long serialVersionUID = 1;
         final int code;
 
-        RpcError(int code, String message) {
+        public RpcError(int code, String message) {
             super(message);
             this.code = code;
         }
@@ -46,10 +46,10 @@ final class ScriptedServer implements AutoCloseable {
     private final HttpServer server;
 
     /** From a call's method and parameters to its result. */
-    volatile BiFunction<String, JsonNode, JsonNode> script;
+    public volatile BiFunction<String, JsonNode, JsonNode> script;
 
     /** The status of the next request. Anything but 200 comes with a page that is not JSON. */
-    volatile IntSupplier status = () -> 200;
+    public volatile IntSupplier status = () -> 200;
 
     /** Gives the response to a whole request, in place of the script's, or null. */
     volatile Function<JsonNode, Refusal> refusal = request -> null;
@@ -62,7 +62,7 @@ final class ScriptedServer implements AutoCloseable {
     volatile boolean idsAsStrings;
     volatile String lastAuthorization;
 
-    ScriptedServer(BiFunction<String, JsonNode, JsonNode> script) throws IOException {
+    public ScriptedServer(BiFunction<String, JsonNode, JsonNode> script) throws IOException {
         this.script = script;
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -75,7 +75,7 @@ final class ScriptedServer implements AutoCloseable {
         return JSON.readTree(text.replace('\'', '"'));
     }
 
-    URI url() {
+    public URI url() {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.Resources;
+import tipfleet.serving.http.Wire;
 import tipfleet.testing.ReservedPort;
 
 /** HTTP as other programs speak it, and the client's connections. */
@@ -112,6 +113,51 @@ class ApiServerTest {
 
             assertThat(answer.replace("\r\n", "|")).contains(expected, alsoExpected);
         }
+    }
+
+    @Test
+    void aClientThatHasClosedItsSideGetsALargeAnswerWhole() throws Exception {
+        server.publicRoute("/large", call -> {
+            Thread.sleep(100);
+            call.respond(200, "text/plain", new byte[20_000_000]);
+        });
+        try (Wire wire = new Wire(server.endpoint().port())
+                .send(Wire.request("GET", "/large").repeat(2))) {
+            wire.socket.shutdownOutput();
+
+            assertThat(wire.readAll()).map(answer -> answer.body().length()).containsExactly(20_000_000, 20_000_000);
+        }
+    }
+
+    @Test
+    void headersAndPipelinedRequestsAreLimitedInNumber() throws IOException {
+        try (Wire wire = new Wire(server.endpoint().port())) {
+            assertThat(wire.get("/word/a", "a:\r\n".repeat(98) + "b:").status()).isEqualTo(200);
+            assertThat(wire.get("/word/a", "a:\r\n".repeat(99) + "b:").status()).isEqualTo(431);
+        }
+        try (Wire wire = new Wire(server.endpoint().port())) {
+            assertThat(wire.send(Wire.request("GET", "/slow").repeat(17)).closedByServer())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void strangersGiveWayToNewcomersAndACallerWithCredentialsStays() throws IOException {
+        String call = Wire.request("POST", "/echo", "Authorization: Bearer " + credentials.secret());
+        Wire known = open.add(new Wire(server.endpoint().port()));
+        assertThat(known.send(call).read().status()).isEqualTo(200);
+        Wire oldest = open.add(new Wire(server.endpoint().port()));
+        for (int i = 0; i < 512; i++) {
+            open.add(new Wire(server.endpoint().port()));
+        }
+
+        assertThat(oldest.closedByServer()).isTrue();
+        assertThat(known.send(call).read().status()).isEqualTo(200);
+        assertThat(open.add(new Wire(server.endpoint().port()))
+                        .send(call)
+                        .read()
+                        .status())
+                .isEqualTo(200);
     }
 
     private ApiServer start(int port) {

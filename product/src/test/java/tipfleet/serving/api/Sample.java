@@ -80,4 +80,21 @@ public final class Sample {
         List<Account> accounts = List.of(new Account(ALICE, Amount.of(1000L * name), height));
         return new Block(height, hash(name), parent, 1_800_000_000 + 2 * height, transactions, accounts, Bytes.EMPTY);
     }
+
+    /** A block with one transaction for each size, which has one log with that many hex digits of data. */
+    public static Block logged(long height, int name, Hash parent, int... logBytes) {
+        List<Transaction> transactions = IntStream.range(0, logBytes.length)
+                .mapToObj(i -> new Transaction(
+                        new Hash(-1, name, 0, i),
+                        ALICE,
+                        BOB,
+                        Amount.ZERO,
+                        Amount.ZERO,
+                        i,
+                        true,
+                        Bytes.EMPTY,
+                        json("{'logs':[{'address':'%s','data':'0x%s'}]}".formatted(BOB, "0".repeat(logBytes[i])))))
+                .toList();
+        return new Block(height, hash(name), parent, 0, transactions, List.of(), json("{}"));
+    }
 }

@@ -20,6 +20,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.admission.ManualGate;
 import tipfleet.serving.admission.ManualGate.Mode;
+import tipfleet.serving.gateway.TestGateway;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;
 import tools.jackson.databind.JsonNode;
@@ -179,6 +180,58 @@ class StreamTest {
 
         assertThat(stream.event().get("data")).contains("\"stopping\"");
         assertThat(stream.closedByServer()).isTrue();
+    }
+
+    @Test
+    void aClientThatIsAheadOfTheTipIsRefusedAndNotToldOfAFork() throws IOException {
+        String target = "/v1/stream?blocks=all&after=10:" + A10.hash();
+        assertThat(replica.get(target).status())
+                .as("before the block is stored")
+                .isEqualTo(503);
+        replica.gate.stored.put(A10.hash(), A10);
+        assertThat(replica.get(target).at("/error/code")).isEqualTo("ahead_of_tip");
+        try (TestGateway gateway = TestGateway.inFrontOf(replica)) {
+            assertThat(gateway.send(Wire.request("GET", target)).at("/error/code"))
+                    .isEqualTo("ahead_of_tip");
+        }
+
+        moveTo(A7, A8, A9, A10);
+
+        assertThat(openAt(target).fields()).containsEntry("", "confirmed");
+    }
+
+    @Test
+    void aMarkThatAForkMovesToAnotherBlockOfTheSameHeightIsSentAgain() throws IOException {
+        replica.gate.marks = new Finality(9L, 8L);
+        moveTo(A7, A8, A9);
+        Wire stream = open();
+        for (String name : List.of("tip", "safe", "finalized")) {
+            assertThat(stream.event()).containsEntry("event", name);
+        }
+
+        moveTo(A7, A8, B9);
+
+        forkIn(stream.event());
+        assertThat(stream.event()).containsEntry("event", "tip");
+        assertThat(stream.fields())
+                .containsEntry("event", "safe")
+                .containsEntry("data", replica.get("/v1/blocks/safe").body());
+        assertThat(stream.fields()).containsEntry("", "confirmed");
+    }
+
+    @Test
+    void heightsMayHaveNineteenDigits() throws IOException {
+        Block first = Sample.block(Long.MAX_VALUE - 1, 1, Sample.hash(0), 0, 0);
+        Block last = Sample.block(Long.MAX_VALUE, 2, first.hash(), 0, 0);
+        moveTo(first, last);
+
+        Wire stream = openAt("/v1/stream?blocks=all&after=" + first.height() + ":" + first.hash());
+
+        assertThat(stream.event()).containsEntry("id", last.height() + ":" + last.hash());
+        assertThat(stream.fields()).containsEntry("", "confirmed");
+        assertThat(replica.get("/v1/stream?after=9223372036854775808:" + last.hash())
+                        .status())
+                .isEqualTo(400);
     }
 
     private Wire open(String... headers) throws IOException {

@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.serving.api.Sample.A7;
 import static tipfleet.serving.api.Sample.A8;
-import static tipfleet.serving.api.Sample.B9;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,7 +31,6 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.api.Sample;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Answers that are compressed, or too large to make in one piece. */
@@ -38,6 +39,8 @@ class LargeAnswersTest {
 
     /** 30 MB of logs, one to a transaction, each with its transaction's index as its own. */
     private static final Block HEAVY = heavy();
+
+    private static final Block B8 = Sample.block(8, 0xb8, A7.hash(), 0, 0);
 
     @AutoClose
     private final TestServer replica = new TestServer();
@@ -83,15 +86,66 @@ class LargeAnswersTest {
     }
 
     @Test
-    void aResultWhoseBlockIsAbandonedMidwayIsCutShortAndCannotPassForWhole() throws Exception {
+    void aResultWhoseBlockIsAbandonedMidwayIsFinished() throws Exception {
         replica.gate.moveTo(A7, A8, HEAVY);
+        byte[] whole = post(call("eth_getLogs", "{}"), "identity").body().readAllBytes();
+        InputStream body = post(call("eth_getLogs", "{}"), "identity").body();
+
+        replica.gate.moveTo(A7, B8);
+
+        assertThat(Arrays.equals(body.readAllBytes(), whole)).isTrue();
+    }
+
+    @Test
+    void aResultThatCannotBeFinishedCannotPassForWhole() throws Exception {
+        replica.gate.moveTo(A7, A8, Sample.logged(9, 1, A8.hash(), 17 << 20, 49 << 20));
+        String call = call("eth_getLogs", "{}");
+        Wire old = replica.connect().send(Wire.post("/rpc", call).replace("HTTP/1.1", "HTTP/1.0"));
+
+        assertThat(old.readHead().status()).isEqualTo(200);
+        assertThatThrownBy(old::rest).isInstanceOf(SocketException.class);
+        assertThatThrownBy(post(call, "identity").body()::readAllBytes).isInstanceOf(IOException.class);
+        assertThat(replica.metrics()).contains("unfinished_result");
+    }
+
+    @Test
+    void aLargeTransactionMayFollowOthersThatNearlyFillAPart() throws Exception {
+        replica.gate.moveTo(A7, A8, Sample.logged(9, 1, A8.hash(), 15 << 20, 36 << 20));
+
+        assertThat(post(call("eth_getLogs", "{}"), "identity").body().readAllBytes().length)
+                .isGreaterThan(51 << 20);
+    }
+
+    @Test
+    void withNoRoomALargeResultIsRefusedAndThoseThatHaveBegunArriveWhole() throws Exception {
+        replica.gate.moveTo(A7, A8, HEAVY);
+        List<HttpResponse<InputStream>> responses = new ArrayList<>();
+        for (int i = 0; i < 9; i++) {
+            responses.add(post(call("eth_getLogs", "{}"), "identity"));
+        }
+        Wire another = replica.connect("127.0.0.2").send(Wire.post("/rpc", call("eth_getLogs", "{}")));
+
+        assertThat(another.readHead().status()).isEqualTo(200);
+        assertThat(responses.removeLast().statusCode()).isEqualTo(429);
+        for (HttpResponse<InputStream> response : responses.subList(0, 7)) {
+            assertThat(Mappers.JSON.readTree(response.body()).get("result")).hasSize(TRANSACTIONS);
+        }
+        assertThat(post(call("eth_getLogs", "{}"), "identity").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aClientThatHasClosedItsSideGetsEveryPartHoweverLateItReads() throws Exception {
+        replica.gate.moveTo(A7, A8, HEAVY);
+        post(call("eth_getLogs", "{}"), "identity").body().close();
         Wire wire = replica.connect().send(Wire.post("/rpc", call("eth_getLogs", "{}")));
         assertThat(wire.readHead().status()).isEqualTo(200);
 
-        replica.gate.moveTo(A7, A8, B9);
+        wire.socket.shutdownOutput();
+        Thread.sleep(1700);
 
-        assertThatThrownBy(() -> Mappers.JSON.readTree(wire.rest())).isInstanceOf(JacksonException.class);
-        assertThat(replica.metrics()).contains("unfinished_result");
+        String body = new String(wire.rest(), UTF_8);
+        assertThat(body.length()).isGreaterThan(30_000_000);
+        assertThat(body.substring(body.length() - 10)).isEqualTo("}]}\r\n0\r\n\r\n");
     }
 
     @Test

@@ -179,6 +179,58 @@ class LimitsTest {
         }
     }
 
+    @Test
+    void anEmptyLineAfterARequestBeginsNoOther() throws Exception {
+        try (TestServer replica = new TestServer(new QueryLimits(9, 1024, 1 << 20, LONG, SHORT, LONG), new JsonRpc())) {
+            Wire wire = replica.connect();
+            assertThat(wire.send(post("/rpc", "{}") + "\r\n").read().status()).isEqualTo(200);
+
+            Thread.sleep(SHORT.multipliedBy(3));
+
+            assertThat(wire.get("/v1/tip").status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void unfinishedHeadsCountTowardsTheMemory() throws IOException {
+        try (TestServer replica = new TestServer(limits(1000, 1 << 20, LONG), new JsonRpc())) {
+            for (int i = 0; i < 100; i++) {
+                replica.connect().send("GET /" + "x".repeat(8000) + " HTTP/1.1\r\nIf-None-Match: " + "x".repeat(8000));
+            }
+
+            eventually().until(replica::metrics, text -> text.contains("{reason=\"memory\"}"));
+        }
+    }
+
+    @Test
+    void aClientThatTakesEveryConnectionDoesNotShutOutAnother() throws IOException {
+        try (TestServer replica = new TestServer(limits(64, 1 << 20, LONG), new JsonRpc())) {
+            for (int i = 0; i < 80; i++) {
+                replica.connect();
+            }
+            eventually().until(replica::metrics, text -> text.contains("{reason=\"too_many_connections\"}"));
+
+            assertThat(replica.connect("127.0.0.2").get("/v1/tip").status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aClientThatReadsNothingLosesItsRoomOnceOthersLackIt() throws IOException {
+        try (TestServer replica =
+                new TestServer(new QueryLimits(99, 1024, 1 << 20, LONG, Duration.ofSeconds(2), LONG), new JsonRpc())) {
+            replica.gate.moveTo(Sample.block(0, 1, Sample.hash(0), 25, 200_000));
+            assertThat(replica.connect().send(LARGE_PAGE).readHead().status()).isEqualTo(200);
+
+            assertThat(replica.get("/v1/blocks/0/transactions").at("/error/code"))
+                    .isEqualTo("overloaded");
+            eventually().until(() -> {
+                try (Wire wire = new Wire(replica.server.port())) {
+                    return wire.send(LARGE_PAGE).readHead().status() == 200;
+                }
+            });
+        }
+    }
+
     private static Response only(TestServer replica, String request) throws IOException {
         List<Response> responses = replica.connect().send(request).readAll();
         assertThat(responses).hasSize(1);

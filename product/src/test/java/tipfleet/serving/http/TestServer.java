@@ -84,7 +84,11 @@ public final class TestServer implements AutoCloseable {
     }
 
     public Wire connect() throws IOException {
-        wires.add(new Wire(server.port()));
+        return connect("127.0.0.1");
+    }
+
+    public Wire connect(String from) throws IOException {
+        wires.add(new Wire(server.port(), from));
         return wires.getLast();
     }
 

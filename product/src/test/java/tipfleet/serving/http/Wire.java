@@ -33,6 +33,12 @@ public final class Wire implements AutoCloseable {
     }
 
     public Wire(int port) throws IOException {
+        this(port, "127.0.0.1");
+    }
+
+    /** Another loopback address makes it another client. */
+    public Wire(int port, String from) throws IOException {
+        socket.bind(new InetSocketAddress(from, 0));
         socket.setSoTimeout(30_000);
         socket.setTcpNoDelay(true);
         socket.setReceiveBufferSize(32 << 10);
@@ -96,6 +102,10 @@ public final class Wire implements AutoCloseable {
             responses.add(read());
         }
         return responses;
+    }
+
+    public byte[] bytes(int count) throws IOException {
+        return in.readNBytes(count);
     }
 
     /** The bytes until the server closes. */

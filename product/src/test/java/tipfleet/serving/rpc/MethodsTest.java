@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Bytes;
+import tipfleet.protocol.ledger.Transaction;
 import tools.jackson.databind.JsonNode;
 
 class MethodsTest {
@@ -196,5 +199,31 @@ class MethodsTest {
                 .hasSize(60_000);
         assertThat(rpc.errorCode("eth_getBlockByNumber", "'latest',true")).isEqualTo(-32003);
         assertThat(rpc.errorCode("eth_getBlockReceipts", "'latest'")).isEqualTo(-32003);
+    }
+
+    @Test
+    void onlyASuccessThatWasPublishedWithARootAloneHasNoStatus() {
+        String root = "{'receipt':{'root':'0x01'}}";
+        Transaction failed = new Transaction(
+                RpcFixture.transactionHash(3),
+                RpcFixture.ALICE,
+                null,
+                Amount.ZERO,
+                Amount.ZERO,
+                0,
+                false,
+                Bytes.EMPTY,
+                RpcFixture.bytes(root));
+        RpcFixture ledger = new RpcFixture()
+                .add(
+                        "{}",
+                        List.of(
+                                RpcFixture.payment(1, root),
+                                RpcFixture.payment(2, "{'receipt':{'root':'0x01','status':'0x0'}}"),
+                                failed));
+
+        assertThat(ledger.result("eth_getBlockReceipts", "'latest'"))
+                .map(receipt -> receipt.path("status").stringValue("none"))
+                .containsExactly("none", "0x1", "0x0");
     }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -24,7 +25,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.BlockName;
 import tipfleet.serving.api.Sample;
+import tipfleet.serving.api.Status;
+import tipfleet.serving.api.Turn;
 import tipfleet.serving.http.TestServer;
 import tools.jackson.databind.JsonNode;
 
@@ -133,6 +139,55 @@ class WebSocketTest {
         assertThat(replica.get("/v1/tip", upgrade).status()).isEqualTo(404);
     }
 
+    @Test
+    void aForkIsUndoneWhateverItsBlocksComeToTogether() throws Exception {
+        replica.gate.moveTo(A7);
+        String id = call("eth_subscribe", "'logs'").get("result").stringValue();
+        List<Block> chain = branch(0x10, 5, 10 << 20);
+        moveTo(chain.toArray(Block[]::new));
+        assertThat(notifications(5, id, "blockNumber")).containsExactly("0x8", "0x9", "0xa", "0xb", "0xc");
+
+        moveTo(A7, A8, WITH_LOGS);
+
+        assertThat(notifications(8, id, "blockNumber"))
+                .containsExactly("0xc", "0xb", "0xa", "0x9", "0x8", "0x9", "0x9", "0x9");
+    }
+
+    @Test
+    void aTurnEndsOnceItHasReadMuchThoughNothingMatched() throws Exception {
+        replica.gate.moveTo(A7);
+        String request = RpcFixture.request("eth_subscribe", "'logs',{'address':'" + Sample.ALICE + "'}");
+        List<Block> left = branch(0x10, 3, 9 << 20);
+        replica.gate.moveTo(left.toArray(Block[]::new));
+        replica.gate.moveTo(branch(0x20, 3, 9 << 20).toArray(Block[]::new));
+        String position = SubscriptionTurn.firstPosition("0x1")
+                + BlockName.of(left.getLast().header());
+        int turns = 0;
+
+        try (TipGate.Admitted at = replica.gate.pin()) {
+            for (boolean behind = true; behind; turns++) {
+                byte[] body = new JsonRpc()
+                        .answer(RpcFixture.bytes(request).array(), position, at)
+                        .body();
+                Turn turn = Turn.of(new Answer(Status.PARTIAL, ByteBuffer.wrap(body)));
+                position = turn.position();
+                behind = turn.behind();
+            }
+        }
+
+        assertThat(turns).as("one for each block, back and forward").isEqualTo(6);
+    }
+
+    @Test
+    void aForkOfTheFirstBlockIsFollowed() throws Exception {
+        replica.gate.moveTo(A9);
+        String id = call("eth_subscribe", "'newHeads'").get("result").stringValue();
+
+        moveTo(B9);
+
+        assertThat(notifications(1, id, "hash")).containsExactly("" + B9.hash());
+    }
+
     private JsonNode call(String method, String params) throws InterruptedException {
         socket.sendText(RpcFixture.request(method, params).replace('\'', '"'), true)
                 .join();
@@ -147,6 +202,15 @@ class WebSocketTest {
             values.add(notification.at("/params/result/" + field).asString());
         }
         return values;
+    }
+
+    /** A7 and so many more, each with one log of that size. */
+    private static List<Block> branch(int name, int blocks, int logBytes) {
+        List<Block> chain = new ArrayList<>(List.of(A7));
+        for (int i = 0; i < blocks; i++) {
+            chain.add(Sample.logged(8 + i, name + i, chain.getLast().hash(), logBytes));
+        }
+        return chain;
     }
 
     private JsonNode next() throws InterruptedException {

@@ -1,14 +1,14 @@
-package tipfleet.serving.upstream;
+package tipfleet.serving.admission;
 
 import tipfleet.serving.admission.TipGate.Refused;
 
 /** A whole request gets a retryable refusal. */
-final class RefusalException extends RuntimeException {
+public final class RefusalException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    final transient Refused refused;
+    public final transient Refused refused;
 
-    RefusalException(Refused refused) {
+    public RefusalException(Refused refused) {
         super(refused.message(), null, false, false);
         this.refused = refused;
     }

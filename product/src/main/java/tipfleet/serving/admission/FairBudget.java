@@ -1,0 +1,57 @@
+package tipfleet.serving.admission;
+
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * An amount of something, such as memory, that a port's clients share. Any thread may use it.
+ *
+ * <p>Any one address may take all of it, since a balancer brings every client from one. An eighth more is kept for
+ * addresses that hold little, so a client that hoards it takes nothing from the rest.
+ */
+public final class FairBudget {
+    private static final int RESERVED_PART = 8;
+    private static final int LITTLE_PART = 32;
+
+    private final long limit;
+    private final Map<InetAddress, Long> held = new HashMap<>();
+    private long total;
+
+    public FairBudget(long limit) {
+        this.limit = limit;
+    }
+
+    /** Whose the connection is. Ask while it is open. */
+    public static InetAddress clientOf(Channel channel) {
+        return channel.remoteAddress() instanceof InetSocketAddress remote
+                ? remote.getAddress()
+                : InetAddress.getLoopbackAddress();
+    }
+
+    /** The first taker always has room, or an amount over the limit could never be had. */
+    public synchronized boolean tryTake(InetAddress client, long amount) {
+        boolean fits = amount == 0
+                || total == 0
+                || total + amount <= limit
+                || (holdsLittle(client) && total < limit + limit / RESERVED_PART);
+        if (fits) {
+            add(client, amount);
+        }
+        return fits;
+    }
+
+    public synchronized boolean holdsLittle(InetAddress client) {
+        return held.getOrDefault(client, 0L) < limit / LITTLE_PART;
+    }
+
+    /** Counts what the client has been given whatever the limit, or with a negative change, has given back. */
+    public synchronized void add(InetAddress client, long change) {
+        total += change;
+        if (held.merge(client, change, Long::sum) == 0) {
+            held.remove(client);
+        }
+    }
+}

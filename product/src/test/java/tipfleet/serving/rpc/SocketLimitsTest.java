@@ -1,0 +1,208 @@
+package tipfleet.serving.rpc;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.serving.http.TestServer.eventually;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tipfleet.serving.answer.Backend;
+import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Recipient;
+import tipfleet.serving.api.Answer;
+import tipfleet.serving.api.Status;
+import tipfleet.serving.http.TestServer;
+import tipfleet.serving.http.Upgrade;
+import tipfleet.serving.http.Wire;
+
+/** What a WebSocket's client can make the server keep or wait for, with frames that no library would choose. */
+class SocketLimitsTest {
+    private static final int TEXT = 0x81;
+    private static final int FIRST_FRAGMENT = 0x01;
+    private static final int LAST_FRAGMENT = 0x80;
+    private static final String CALL = RpcFixture.request("eth_blockNumber", "").replace('\'', '"');
+    private static final String SUBSCRIBE =
+            RpcFixture.request("eth_subscribe", "'newHeads'").replace('\'', '"');
+    private static final String[] UPGRADE = {
+        "Upgrade: websocket",
+        "Connection: Upgrade",
+        "Sec-WebSocket-Version: 13",
+        "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA=="
+    };
+
+    @AutoClose
+    private final TestServer replica = new TestServer();
+
+    private final List<Recipient> asked = new ArrayList<>();
+
+    @Test
+    void aSocketWhoseMessageWaitsIsNotReadThoughTheNextIsUnfinished() {
+        AtomicInteger reads = new AtomicInteger();
+        EmbeddedChannel socket = embedded();
+        socket.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void read(ChannelHandlerContext context) {
+                reads.incrementAndGet();
+            }
+        });
+        socket.writeInbound(buffer(frame(TEXT, CALL)));
+        reads.set(0);
+
+        socket.writeInbound(buffer(frame(TEXT, CALL) + frame(FIRST_FRAGMENT, "{")));
+
+        assertThat(asked).hasSize(1);
+        assertThat(reads).hasValue(0);
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
+    void aClientIsNotSilentWhileItsMessagesAreLeftUnread() {
+        EmbeddedChannel socket = embedded();
+        socket.writeInbound(buffer(frame(TEXT, CALL).repeat(3)));
+
+        for (int i = 0; i < 2; i++) {
+            pass(socket, 50);
+            asked.getLast().answered(null, new Answer(Status.OK, UTF_8.encode("1")));
+            socket.runPendingTasks();
+        }
+        pass(socket, 50);
+        assertThat(socket.isOpen()).isTrue();
+
+        pass(socket, 20);
+        assertThat(socket.isOpen()).isFalse();
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
+    void oneFrameOverTheLimitClosesTheSocketWith1009() throws IOException {
+        Wire socket = open("127.0.0.1").send(frame(TEXT, " ".repeat(1 << 20)));
+
+        assertThat(closeCode(socket)).isEqualTo(1009);
+        assertThat(socket.closedByServer()).isTrue();
+    }
+
+    @Test
+    void largeFiltersAreRefusedOnceTheyFillTheirRoomAndOtherSubscriptionsAreNot() throws IOException {
+        String large = frame(FIRST_FRAGMENT, SUBSCRIBE) + frame(LAST_FRAGMENT, " ".repeat(130_000));
+        List<Wire> sockets = new ArrayList<>();
+        String reply = "result";
+        for (int taken = 0; reply.contains("result") && taken < 300; taken++) {
+            if (taken % WebSocketSession.MAX_SUBSCRIPTIONS == 0) {
+                sockets.add(open("127.0.0.1"));
+            }
+            reply = retried(sockets.getLast(), large);
+        }
+
+        assertThat(reply).contains("-32005", "no room");
+        assertThat(sockets).hasSize(9);
+        assertThat(retried(sockets.getLast(), frame(TEXT, SUBSCRIBE))).contains("result");
+        assertThat(retried(open("127.0.0.2"), large)).contains("result");
+        sockets.getFirst().close();
+        eventually().until(() -> retried(sockets.getLast(), large).contains("result"));
+    }
+
+    @Test
+    void largeMessagesThatWaitShareOneRoom() {
+        WebSocketUpgrade port = new WebSocketUpgrade();
+        List<EmbeddedChannel> sockets = new ArrayList<>();
+        for (int i = 0; i < 400; i++) {
+            sockets.add(embedded(port));
+            sockets.getLast().writeInbound(buffer(frame(TEXT, CALL + " ".repeat(130_000))));
+        }
+        assertThat(asked).hasSizeBetween(250, 300);
+
+        asked.clear();
+        sockets.add(embedded(port));
+        sockets.getLast().writeInbound(buffer(frame(TEXT, CALL)));
+
+        assertThat(asked).as("a short message").hasSize(1);
+        sockets.forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    private EmbeddedChannel embedded() {
+        return embedded(new WebSocketUpgrade());
+    }
+
+    /** A socket whose calls wait in {@link #asked}. */
+    private EmbeddedChannel embedded(WebSocketUpgrade port) {
+        EmbeddedChannel socket = new EmbeddedChannel();
+        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/rpc");
+        for (String header : UPGRADE) {
+            request.headers().add(header.substring(0, header.indexOf(':')), header.substring(header.indexOf(' ') + 1));
+        }
+        port.take(socket, request, new Backend() {
+            @Override
+            public void answer(Call call, Recipient recipient) {
+                asked.add(recipient);
+            }
+
+            @Override
+            public boolean ready() {
+                return true;
+            }
+        });
+        return socket;
+    }
+
+    private static void pass(EmbeddedChannel socket, int seconds) {
+        socket.advanceTimeBy(seconds, TimeUnit.SECONDS);
+        socket.pipeline().fireUserEventTriggered(Upgrade.Event.WAKE);
+        socket.runPendingTasks();
+    }
+
+    private Wire open(String from) throws IOException {
+        Wire wire = replica.connect(from);
+        assertThat(wire.get("/rpc", UPGRADE).status()).isEqualTo(101);
+        return wire;
+    }
+
+    /** The turns of large subscriptions are costly calls, so the replica may be too busy for one more at first. */
+    private static String retried(Wire socket, String frames) throws IOException {
+        String reply = new String(nextPayload(socket.send(frames)), UTF_8);
+        return reply.contains("retry on another replica") ? retried(socket, frames) : reply;
+    }
+
+    private static int closeCode(Wire socket) throws IOException {
+        return ByteBuffer.wrap(nextPayload(socket)).getShort();
+    }
+
+    /** That of the next frame which is no ping. */
+    private static byte[] nextPayload(Wire socket) throws IOException {
+        int length = socket.bytes(2)[1];
+        return length == 0
+                ? nextPayload(socket)
+                : socket.bytes(
+                        length < 126 ? length : ByteBuffer.wrap(socket.bytes(2)).getChar());
+    }
+
+    /** A client's frame, with a mask of zeros. */
+    private static String frame(int kind, String payload) {
+        ByteBuffer head = ByteBuffer.allocate(14).put((byte) kind);
+        if (payload.length() < 126) {
+            head.put((byte) (0x80 | payload.length()));
+        } else {
+            head.put((byte) 0xff).putLong(payload.length());
+        }
+        return ISO_8859_1.decode(head.putInt(0).flip()) + payload;
+    }
+
+    private static ByteBuf buffer(String frames) {
+        return Unpooled.copiedBuffer(frames, ISO_8859_1);
+    }
+}
