@@ -15,6 +15,7 @@ import tipfleet.ingest.follow.Follower;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.SetupException;
 
 @Command(name = "follow", description = "Publish an Ethereum node's blocks to the feed, and follow its forks.")
@@ -90,7 +91,8 @@ final class FollowCommand implements Callable<Integer> {
         List<URI> replicas = replica == null ? feed.localReplicas() : List.of(replica);
         FollowSettings settings = new FollowSettings(
                 nodes, feed.urls(), replicas, rules, state, startBlock, accountsPerBlock, poll, batchSize);
-        try (ApiClient api = new ApiClient(feed.credentials());
+        try (AutoCloseable _ = Lifecycle.queueLog();
+                ApiClient api = new ApiClient(feed.credentials());
                 Follower follower = new Follower(settings, api)) {
             if (port != null) {
                 follower.monitorOn(ApiServer.bind(new Network(feed.credentials(), host, host), port));

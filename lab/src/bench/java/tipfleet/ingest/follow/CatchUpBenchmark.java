@@ -116,9 +116,8 @@ class CatchUpBenchmark {
     private static long awaitHeight(NodeClient replica, long height) {
         await().atMost(PATIENCE)
                 .pollInterval(Duration.ofMillis(50))
-                .until(() -> replica.callOnce("eth_blockNumber")
-                        .filter(tip -> Quantity.parseLong(tip.stringValue()) >= height)
-                        .isPresent());
+                .ignoreExceptionsInstanceOf(NodeException.class)
+                .until(() -> Quantity.parseLong(replica.call("eth_blockNumber").stringValue()) >= height);
         return System.nanoTime();
     }
 

@@ -24,6 +24,17 @@ final class EthereumPrograms {
         return startBeside(fleet, Installation.command("tool", "follow"), arguments);
     }
 
+    /** A follower whose standard error is a pipe that is full, and is never read. */
+    static Process followerWithFullLog(LocalFleet fleet, URI rpc) throws IOException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "head -c 65536 /dev/zero >&2; exec \"$@\"", "sh"));
+        command.addAll(Installation.command("tool", "follow"));
+        command.addAll(List.of("--dir", fleet.settings().directory().toString(), "--rpc", rpc.toString()));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        // The JVM itself would report these there, before any of our code runs.
+        builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"));
+        return builder.start();
+    }
+
     static Child status(LocalFleet fleet) throws IOException {
         return startBeside(fleet, Installation.command("tool", "status"), List.of());
     }

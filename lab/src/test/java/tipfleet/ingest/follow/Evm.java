@@ -7,6 +7,9 @@ final class Evm {
     /** CREATE a second contract with the call's value. */
     static final String CREATE_CHILD = "60008034f050";
 
+    /** The start of a contract that does nothing when it is paid. */
+    static final String RETURN_IF_PAID = "3415600657005b";
+
     static final String REVERT = "600080fd";
 
     /** SELFDESTRUCT in its own favour. */
@@ -20,6 +23,22 @@ final class Evm {
     /** CALL with the call's value, and carry on if that fails. */
     static String pay(Address payee) {
         return "600080808034" + push(payee) + "5af150";
+    }
+
+    /** CALL with one wei. */
+    static String payOneWei(Address payee) {
+        return "60008080806001" + push(payee) + "5af150";
+    }
+
+    /** CREATE a contract with the call's value, whose constructor is that code, of up to 32 bytes. */
+    static String createChild(String code) {
+        int bytes = code.length() / 2;
+        return "%02x%s60005260%02x60%02x34f050".formatted(0x5f + bytes, code, bytes, 32 - bytes);
+    }
+
+    /** The start of a contract: a loop of STATICCALLs, each with the same 128 KiB of memory as its input. */
+    static String callWithLargeInput(int times) {
+        return "61%04x5b5f5f620200005f61beef5afa50600190038060035750".formatted(times);
     }
 
     static String returnBalance(Address account) {

@@ -11,8 +11,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
@@ -59,8 +61,8 @@ class FollowerFailoverIT {
     @BeforeAll
     void startFleet(@TempDir Path temporary) throws Exception {
         folder = temporary;
-        anvil = shared.add(new Anvil(folder, "--slots-in-an-epoch", "2"));
-        anvil.mine(10, random);
+        anvil = shared.add(new Anvil(folder, "--slots-in-an-epoch", "16"));
+        anvil.mine(40, random);
         fleet = shared.add(LocalFleet.start(
                 FleetSettings.onFreePorts(folder.resolve("fleet"), 1, 1).with(Role.REPLICA, "--drain-time", "0s")));
         feed = new FeedClient(
@@ -92,6 +94,9 @@ class FollowerFailoverIT {
         Child follower = follow(first.url() + "," + second.url(), "--port", Integer.toString(port));
         answers.assertCatchesUp();
         awaitHealth(monitor, 200);
+        await().atMost(Child.PATIENCE)
+                .until(() ->
+                        follower.output().contains("Following " + first.url().getAuthority()));
 
         CompletableFuture<JsonNode> never = new CompletableFuture<>();
         first.script = (method, params) -> never.join();
@@ -199,6 +204,59 @@ class FollowerFailoverIT {
         answers.assertCatchesUp();
     }
 
+    @Test
+    void aNodeThatLearnsOfFinalityLaterLowersNoMark() throws Exception {
+        Child early = follow(first.url());
+        anvil.mine(1, random);
+        answers.awaitTip();
+        List<JsonNode> before = marks();
+        early.close();
+        second.script = (method, params) ->
+                Set.of("safe", "finalized").contains(params.path(0).stringValue(""))
+                        ? anvil.call(method, "0x1", false)
+                        : anvil.answer(method, params);
+
+        follow(second.url());
+        anvil.mine(1, random);
+        answers.awaitTip();
+
+        assertThat(marks()).isEqualTo(before);
+    }
+
+    @Test
+    void whileTheNodeIsBackOnABranchThatWasLeftAnswersSaySoAndTheFollowerIsUnready() throws Exception {
+        int port = FreePorts.findRange(1);
+        URI monitor = URI.create("http://127.0.0.1:" + port);
+        follow(first.url(), "--port", Integer.toString(port));
+        anvil.mine(1, random);
+        answers.awaitTip();
+        JsonNode left = anvil.call("eth_getBlockByNumber", "latest", false);
+        anvil.fork(1, 1, random);
+        answers.awaitTip();
+
+        first.script = (method, params) ->
+                params.path(0).stringValue("").equals("latest") ? left : anvil.answer(method, params);
+        await().atMost(Child.PATIENCE).until(this::ledgerLost);
+        awaitHealth(monitor, 503);
+
+        first.script = anvil::answer;
+        await().atMost(Child.PATIENCE).until(() -> !ledgerLost());
+        awaitHealth(monitor, 200);
+    }
+
+    @Test
+    void aFollowerWhoseLogNobodyReadsGoesOn() throws Exception {
+        Process follower = EthereumPrograms.followerWithFullLog(fleet, first.url());
+        try {
+            for (int i = 0; i < 2; i++) {
+                anvil.mine(1, random);
+                answers.awaitTip();
+            }
+        } finally {
+            follower.destroyForcibly().waitFor();
+        }
+    }
+
     /** Last, since nothing can follow it. */
     @Test
     @Order(Integer.MAX_VALUE)
@@ -215,11 +273,7 @@ class FollowerFailoverIT {
         await().atMost(Child.PATIENCE).until(() -> alarms().contains("forks below the final height"));
         await().atMost(Child.PATIENCE).until(() -> follower.output().contains("serves a dead branch"));
         assertThat(feed.ledger().head().hash()).hasToString(served);
-        await().atMost(Child.PATIENCE)
-                .until(() -> get(answers.url().resolve("/v1/tip"))
-                        .headers()
-                        .firstValue("Ledger-Lost")
-                        .isPresent());
+        await().atMost(Child.PATIENCE).until(this::ledgerLost);
         follower.close();
         Child restarted = follow(first.url());
         await().atMost(Child.PATIENCE).until(() -> restarted.output().contains("serves a dead branch"));
@@ -237,6 +291,23 @@ class FollowerFailoverIT {
         try (Child status = EthereumPrograms.status(fleet)) {
             return status.process().waitFor() == 0 ? "" : status.output();
         }
+    }
+
+    private boolean ledgerLost() throws Exception {
+        return get(answers.url().resolve("/v1/tip"))
+                .headers()
+                .firstValue("Ledger-Lost")
+                .isPresent();
+    }
+
+    private List<JsonNode> marks() throws Exception {
+        List<JsonNode> marks = new ArrayList<>();
+        for (String tag : List.of("safe", "finalized")) {
+            marks.add(JSON.readTree(
+                            get(answers.url().resolve("/v1/blocks/" + tag)).body())
+                    .at("/data/height"));
+        }
+        return marks;
     }
 
     private long epoch() throws Exception {

@@ -142,19 +142,20 @@ class FollowerIT {
 
     @Test
     void aNodeThatIsFarBehindOrOnAnotherChainMovesNothing() throws Exception {
-        anvil.mine(10, random);
+        JsonNode early = anvil.call("eth_getBlockByNumber", "latest", false);
+        anvil.mine(20, random);
         Child follower = follow();
         assertFleetCatchesUp();
         Hash head = feed.ledger().head().hash();
-        Anvil behind = closeLater(new Anvil(folder, FIXED_GENESIS));
-        behind.mine(2, random);
         Anvil otherId = closeLater(new Anvil(folder, FIXED_GENESIS[0], FIXED_GENESIS[1], "--chain-id", "7"));
         otherId.mine(12, random);
         Anvil otherGenesis = closeLater(new Anvil(folder));
-        otherGenesis.mine(12, random);
+        otherGenesis.mine(22, random);
 
+        proxy.script = (method, params) ->
+                params.path(0).stringValue("").equals("latest") ? early : anvil.answer(method, params);
+        await().atMost(Child.PATIENCE).until(() -> follower.output().contains("is far behind"));
         for (var wrong : List.of(
-                Map.entry(behind, "is far behind"),
                 Map.entry(otherId, "is on chain 7, but the fleet holds chain 31337"),
                 Map.entry(otherGenesis, "none of the fleet's recent blocks"))) {
             proxy.script = wrong.getKey()::answer;
@@ -162,6 +163,10 @@ class FollowerIT {
         }
         assertThat(closeLater(EthereumPrograms.follower(fleet, otherId.url)).awaitExit(2))
                 .contains("is on chain 7");
+        otherGenesis.call("anvil_rollback", 20);
+        assertThat(closeLater(EthereumPrograms.follower(fleet, otherGenesis.url))
+                        .awaitExit(2))
+                .contains("Another chain needs an empty fleet");
         assertThat(feed.ledger().head().hash()).isEqualTo(head);
 
         proxy.script = anvil::answer;
@@ -222,6 +227,58 @@ class FollowerIT {
     }
 
     @Test
+    void aForkThatReplacesAPartOfTheStateIsCrossedInOneStep() throws Exception {
+        proxy.script = (method, params) ->
+                method.equals("web3_clientVersion") ? JSON.valueToTree("Geth") : anvil.answer(method, params);
+        anvil.mine(1, random);
+        ObjectNode dump = anvil.dumpState();
+        Path file = Files.writeString(folder.resolve("state.json"), dump.toString());
+        String third = Integer.toString(Math.ceilDiv(dump.get("accounts").size(), 3));
+        Child follower = follow("--state", file.toString(), "--start-block", "1", "--accounts-per-block", third);
+        anvil.mine(5, random);
+        awaitTip();
+
+        proxy.status = () -> 503;
+        anvil.fork(5, 5, random);
+        proxy.status = () -> 200;
+
+        await().atMost(Child.PATIENCE).until(() -> follower.output().contains("abandoning"));
+        assertThat(follower.output()).containsPattern("Published up to 6:.*abandoning 6:");
+        awaitTip();
+        answers().assertSameState("latest");
+    }
+
+    @Test
+    void aNodeWithoutTheDebugApiIsRefusedThoughItsBlocksAreEmpty() throws Exception {
+        proxy.script = (method, params) -> {
+            if (method.startsWith("debug_")) {
+                throw new RpcError(-32601, "no");
+            }
+            return anvil.answer(method, params);
+        };
+
+        assertThat(follow().awaitExit(2)).contains("does not offer debug_traceBlockByHash");
+    }
+
+    @Test
+    void aFollowerStartsWithoutReadingAnOldBlock() throws Exception {
+        Child first = follow();
+        awaitTip();
+        first.close();
+        try (ScriptedServer withoutArchive = new ScriptedServer((method, params) -> {
+            if (!method.equals("eth_chainId")) {
+                throw new RpcError(-32005, "the archive is away");
+            }
+            return anvil.answer(method, params);
+        })) {
+            follow("--replica", withoutArchive.url().toString());
+            anvil.mine(1, random);
+
+            awaitTip();
+        }
+    }
+
+    @Test
     void aChainWhoseRulesAreUnknownIsFollowedOnlyOnTheOperatorsWord() throws Exception {
         anvil = closeLater(new Anvil(folder, "--chain-id", "137"));
         proxy.script = anvil::answer;
@@ -248,6 +305,23 @@ class FollowerIT {
         fleet.nodes(Role.REPLICA).forEach(LocalNode::start);
 
         assertFleetCatchesUp();
+    }
+
+    @Test
+    void lostBlocksArePostedAgainWhileTheNodeIsAway() throws Exception {
+        Child follower = follow();
+        awaitTip();
+        fleet.nodes(Role.REPLICA).forEach(LocalNode::kill);
+        anvil.mine(2, random);
+        await().atMost(Child.PATIENCE).until(() -> follower.output().contains("Published up to 2:"));
+        proxy.status = () -> 503;
+
+        fleet.feed().kill();
+        Files.move(fleet.feed().data(), folder.resolve("lost-disk"));
+        fleet.feed().start();
+        fleet.nodes(Role.REPLICA).forEach(LocalNode::start);
+
+        awaitTip();
     }
 
     private void assertFleetCatchesUp() throws Exception {

@@ -2,6 +2,7 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import static tipfleet.ingest.follow.ScriptedServer.json;
 
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.lab.fleet.Child;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Amount;
@@ -29,6 +32,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
+import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 
 /** Blocks that anvil mined, read through a proxy that has the faults of real nodes. */
@@ -179,6 +183,133 @@ class LyingNodeIT {
     }
 
     @Test
+    void trueSelfDestructsThatCancelOutInABlockAndAnEchoBesideThemAreToldApart() throws Exception {
+        start();
+        Address one = new Address(0, 0, 0xc1);
+        Address other = new Address(0, 0, 0xc2);
+        Address selfish = new Address(0, 0, 0xc3);
+        install(one, Evm.RETURN_IF_PAID + Evm.payOneWei(other) + Evm.selfDestruct(other), 2);
+        install(other, Evm.RETURN_IF_PAID + Evm.payOneWei(one) + Evm.selfDestruct(one), 0);
+        install(selfish, Evm.payOneWei(PAYEE) + Evm.DESTROY_SELF, 9);
+        anvil.mine();
+
+        for (List<Address> called : List.of(List.of(one, other), List.of(one, selfish, other))) {
+            called.forEach(contract -> anvil.send(Map.of("to", contract.toString())));
+            anvil.mine();
+
+            assertThat(readHead().transactions())
+                    .allSatisfy(transaction ->
+                            assertThat(transaction.transfers()).hasSize(selfish.equals(transaction.to()) ? 1 : 2));
+        }
+    }
+
+    @Test
+    void theScriptForLargeTracesGivesTheSameBlocksAsTheCallTracer() throws Exception {
+        start();
+        Address reverter = new Address(0, 0, 0xbad);
+        Address selfish = new Address(0, 0, 0xc3);
+        Address generous = new Address(0, 0, 0xc4);
+        install(reverter, Evm.pay(PAYEE) + Evm.REVERT, 0);
+        install(selfish, Evm.payOneWei(PAYEE) + Evm.DESTROY_SELF, 9);
+        install(generous, Evm.payOneWei(PAYEE) + Evm.selfDestruct(PAYEE), 2);
+        anvil.mine();
+        anvil.send(Map.of("to", generous.toString()));
+        anvil.create(Evm.pay(reverter) + Evm.pay(selfish));
+        anvil.create(Evm.createChild("60008080803461abcd5af150" + Evm.REVERT) + Evm.pay(generous));
+        anvil.create(Evm.createChild(Evm.selfDestruct(PAYEE)) + Evm.createChild(Evm.DESTROY_SELF));
+        Random random = new Random(4);
+        for (int i = 0; i < 5; i++) {
+            anvil.mine(1, random);
+            proxy.script = anvil::answer;
+            Block truth = readHead();
+            proxy.script = (method, params) -> {
+                boolean usual = params.at("/1/tracer").stringValue("").equals("callTracer");
+                JsonNode result = anvil.answer(method, params);
+                if (usual && result.isArray()) {
+                    result.forEach(trace -> trace.asObject().remove("result"));
+                }
+                return usual && result.isObject() ? json("{}") : result;
+            };
+
+            assertThat(readHead()).isEqualTo(truth);
+        }
+    }
+
+    @Test
+    void aTransactionWhoseCallTraceIsTooLargeToTakeIsReadWithItsPayments() throws Exception {
+        start();
+        Address contract = new Address(0, 0, 0xb16);
+        install(contract, Evm.callWithLargeInput(20) + Evm.payOneWei(PAYEE), 1);
+        anvil.mine();
+        anvil.send(Map.of("to", contract.toString(), "gas", "0x100000"));
+        anvil.create(Evm.pay(PAYEE));
+        anvil.mine();
+
+        try (NodeClient direct = new NodeClient(anvil.url, 100, 1 << 20)) {
+            assertThat(readUntilAnswered(new BranchReader(direct, 31_337, rules))
+                            .transactions())
+                    .flatMap(Transaction::transfers)
+                    .map(Transfer::value)
+                    .containsExactly(Amount.of(1), Amount.of(Anvil.VALUE));
+        }
+    }
+
+    @Test
+    void aDepositHasItsSendersNonceAndCreatesTheContractThatTheNodeDid() throws Exception {
+        start("--optimism");
+        rules = ChainRules.OP_STACK;
+        for (int i = 0; i < 3; i++) {
+            anvil.send(Map.of(
+                    "type",
+                    "0x7e",
+                    "data",
+                    "0x" + Evm.pay(PAYEE),
+                    "value",
+                    Quantity.format(i),
+                    "mint",
+                    "0x0",
+                    "isSystemTx",
+                    false,
+                    "sourceHash",
+                    new Hash(1, 2, 3, i).toString()));
+            anvil.mine();
+
+            Transaction deposit = readHead().transactions().getFirst();
+
+            assertThat(deposit.nonce()).isEqualTo(i);
+            assertThat(JSON.readTree(deposit.ethereum().array()).findValue("contractAddress"))
+                    .isEqualTo(anvil.call("eth_getBlockReceipts", "latest").at("/0/contractAddress"));
+        }
+        change(
+                "prestateTracer",
+                traces -> traces.at("/0/result/pre/" + Anvil.SENDER).asObject().put("nonce", 1));
+        assertThatThrownBy(this::readHead).isInstanceOf(NodeException.class);
+    }
+
+    @Test
+    void whatAnvilsCommandsEditIsPublishedWithTheNextBlock() throws Exception {
+        start();
+        Address emptied = new Address(0, 0, 0xe0);
+        Address credited = new Address(0, 0, 0xe1);
+        BranchReader reader = new BranchReader(client, 31_337, rules, new AnvilEdits(client));
+        anvil.send(Map.of("to", emptied.toString(), "value", "0x5"));
+        anvil.mine();
+        Hash edited = Hash.parse(anvil.headHash());
+        anvil.call("anvil_setBalance", emptied.toString(), "0x0");
+        anvil.call("anvil_setBalance", credited.toString(), "0x9");
+        anvil.call("anvil_setNonce", credited.toString(), "0x7");
+        anvil.mine();
+        Block next = reader.read(Hash.parse(anvil.headHash()));
+        anvil.send(Map.of("to", PAYEE.toString(), "value", "0x1"));
+        anvil.mine();
+
+        assertThat(reader.read(edited).accounts()).contains(new Account(emptied, Amount.of(5), 0));
+        assertThat(next.accounts()).contains(Account.unknown(emptied), new Account(credited, Amount.of(9), 7));
+        assertThat(reader.read(next.hash())).as("read again later").isEqualTo(next);
+        assertThat(reader.read(Hash.parse(anvil.headHash()))).isEqualTo(readHead());
+    }
+
+    @Test
     void transfersAreThoseThatStood() throws Exception {
         start();
         anvil.create(Evm.logTransfer(PAYEE, 5) + Evm.pay(PAYEE));
@@ -255,6 +386,18 @@ class LyingNodeIT {
         anvil = new Anvil(folder, options);
         proxy = new ScriptedServer(anvil::answer);
         client = new NodeClient(proxy.url(), 100);
+    }
+
+    private void install(Address contract, String code, long balance) {
+        anvil.call("anvil_setCode", contract.toString(), "0x" + code);
+        anvil.call("anvil_setBalance", contract.toString(), Quantity.format(balance));
+    }
+
+    /** As the follower does, round after round, with a node that is slow. */
+    private Block readUntilAnswered(BranchReader reader) {
+        return await().atMost(Child.PATIENCE)
+                .ignoreException(NodeBusyException.class)
+                .until(() -> reader.read(Hash.parse(anvil.headHash())), Objects::nonNull);
     }
 
     private void delegate() {

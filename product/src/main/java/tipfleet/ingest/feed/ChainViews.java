@@ -70,6 +70,8 @@ final class ChainViews {
                 tip == null ? null : tip.block().header(),
                 forkLimit(chain),
                 head == null ? 0 : head.finality().stateFrom(),
+                head == null ? null : head.finality().safe(),
+                head == null ? null : head.finality().finalized(),
                 Stream.concat(newestFinal, chain.blocks().stream().map(Registered::block))
                         .map(BlockInfo::header)
                         .toList(),

@@ -6,7 +6,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.zip.GZIPInputStream;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -28,23 +28,28 @@ final class AnvilState {
             throw new SetupException("this anvil is a fork of another node and knows only the accounts that it has"
                     + " used, so the others would read as zero. Follow that node itself");
         }
+        // Without those made later, the first block is the same whenever it is read.
+        return listed(block, client).values().stream()
+                .filter(account -> !account.equals(Account.unknown(account.address())))
+                .toList();
+    }
+
+    /** Every account that anvil has now, as that block left it. */
+    static SortedMap<Address, Account> listed(BlockHeader block, NodeClient client) throws InterruptedException {
         byte[] compressed = ReplyFields.parse(client.call("anvil_dumpState"), "state dump", Hex::parse);
         List<Address> addresses = new ArrayList<>();
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
             StateFile.read(in, entry -> addresses.add(entry.account().address()));
         } catch (IOException | IllegalArgumentException e) {
-            throw new SetupException("cannot use anvil's state dump: " + e.getMessage(), e);
+            throw new NodeException("cannot use anvil's state dump: " + e.getMessage(), e);
         }
         // While it mines the next block, anvil answers from that one. Two reads, a while apart, must agree.
         EthereumNode node = new EthereumNode(client);
-        Map<Address, Account> accounts = node.accounts(addresses, block.hash());
+        SortedMap<Address, Account> accounts = node.accounts(addresses, block.hash());
         Thread.sleep(LONGER_THAN_MINING);
         if (!accounts.equals(node.accounts(addresses, block.hash()))) {
             throw new NodeException("anvil's state at " + block + " changed while it was being read");
         }
-        // Without those made later, the first block is the same whenever it is read.
-        return accounts.values().stream()
-                .filter(account -> !account.equals(Account.unknown(account.address())))
-                .toList();
+        return accounts;
     }
 }

@@ -54,6 +54,17 @@ final class BalanceReplay {
         return replay.balances;
     }
 
+    /** The same for one transaction. */
+    static Map<Address, BigInteger> run(
+            CheckedHeader header,
+            CheckedTransaction transaction,
+            CallTrace calls,
+            Function<Address, BigInteger> before) {
+        BalanceReplay replay = new BalanceReplay(before);
+        replay.apply(header, transaction, calls);
+        return replay.balances;
+    }
+
     private void apply(CheckedHeader header, CheckedTransaction transaction, CallTrace calls) {
         TransactionFee fee = transaction.fee();
         add(transaction.from(), transaction.minted().subtract(fee.total()));

@@ -7,13 +7,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import tipfleet.ingest.follow.CallTrace.Echoes;
+import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.follow.ChangedAccounts.Explained;
 import tipfleet.ingest.follow.EthereumNode.AccountAt;
+import tipfleet.ingest.follow.Tracers.Traced;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
@@ -29,23 +32,33 @@ final class BranchReader {
     /** Where mainnet moved the DAO's balances by decree: no transaction, trace or header field shows it. */
     private static final long DAO_FORK_HEIGHT = 1_920_000;
 
-    private static final Map<String, Object> STATE_DIFFS = Map.of(
-            "tracer",
-            "prestateTracer",
-            "tracerConfig",
-            Map.of("diffMode", true, "disableCode", true, "disableStorage", true));
-    private static final Map<String, Object> CALLS = Map.of("tracer", "callTracer");
-
     private final NodeClient client;
     private final EthereumNode node;
+    private final Tracers tracers;
     private final long chainId;
     private final ChainRules rules;
 
+    /** Null unless the node is anvil. */
+    private final @Nullable AnvilEdits edits;
+
     BranchReader(NodeClient client, long chainId, ChainRules rules) {
+        this(client, chainId, rules, null);
+    }
+
+    BranchReader(NodeClient client, long chainId, ChainRules rules, @Nullable AnvilEdits edits) {
+        this.edits = edits;
         this.client = client;
         this.node = new EthereumNode(client);
+        this.tracers = new Tracers(client);
         this.chainId = chainId;
         this.rules = rules;
+    }
+
+    /** Throws {@link UnknownMethodException} if the node lacks one that is seldom offered. */
+    void requireMethods() throws InterruptedException {
+        Hash noBlock = new Hash(0, 0, 0, 0);
+        client.requireMethod(RpcCall.of("eth_getBlockReceipts", noBlock.toString()));
+        tracers.requireMethod(noBlock);
     }
 
     Block read(Hash hash) throws InterruptedException {
@@ -73,10 +86,10 @@ final class BranchReader {
     Block readFirst(Hash hash, List<Account> accounts) throws InterruptedException {
         List<JsonNode> body = client.batch(bodyCalls(hash));
         CheckedBlock block = check(hash, body.get(0), body.get(1));
-        List<JsonNode> topCalls = block.transactions().isEmpty()
-                ? List.of()
-                : block.traceResults(client.batch(List.of(trace(block, CALLS))).getFirst());
-        return block.toBlock(chainId, block.calls(topCalls, Echoes.IGNORED), accounts);
+        List<NodeException> failedChecks = new ArrayList<>();
+        Traced traced =
+                tracers.trace(List.of(block), failedChecks).stream().findFirst().orElseThrow(failedChecks::getFirst);
+        return block.toBlock(chainId, TracedBlock.of(traced).readings().getFirst(), accounts);
     }
 
     /** Returns the blocks that pass every check. */
@@ -88,13 +101,26 @@ final class BranchReader {
         List<Block> blocks = new ArrayList<>();
         for (ChangedAccounts changes : traced) {
             try {
-                Explained explained = changes.explain(answers, node);
-                blocks.add(changes.block().toBlock(chainId, explained.calls(), explained.accounts()));
+                Explained explained = explain(changes, answers);
+                Block block = changes.block().toBlock(chainId, explained.calls(), explained.accounts());
+                blocks.add(edits == null ? block : edits.completed(block));
             } catch (NodeException e) {
                 failedChecks.add(e);
             }
         }
         return blocks;
+    }
+
+    /** Once anvil's state at a block has been edited, only the prestate tracer still says what the block left. */
+    private Explained explain(ChangedAccounts changes, Map<AccountAt, Account> answers) throws InterruptedException {
+        try {
+            return changes.explain(answers, node);
+        } catch (NodeException e) {
+            if (edits == null || !edits.isEdited(changes.block().summary().hash())) {
+                throw e;
+            }
+            return changes.explain(changes.asTraced(answers), node);
+        }
     }
 
     private List<CheckedBlock> checked(List<Hash> hashes, List<NodeException> failedChecks)
@@ -121,21 +147,10 @@ final class BranchReader {
 
     private List<ChangedAccounts> traced(List<CheckedBlock> blocks, List<NodeException> failedChecks)
             throws InterruptedException {
-        List<RpcCall> calls = new ArrayList<>();
-        for (CheckedBlock block : blocks) {
-            if (!block.transactions().isEmpty()) {
-                calls.addAll(List.of(trace(block, CALLS), trace(block, STATE_DIFFS)));
-            }
-        }
-        Iterator<JsonNode> replies = client.batch(calls).iterator();
         List<ChangedAccounts> traced = new ArrayList<>();
-        for (CheckedBlock block : blocks) {
-            boolean empty = block.transactions().isEmpty();
-            JsonNode topCalls = empty ? Encoding.NODES.arrayNode() : replies.next();
-            JsonNode diffs = empty ? topCalls : replies.next();
+        for (Traced block : tracers.trace(blocks, failedChecks)) {
             try {
-                traced.add(new ChangedAccounts(
-                        block, block.traceResults(topCalls), StateDiffs.of(block.traceResults(diffs))));
+                traced.add(new ChangedAccounts(TracedBlock.of(block)));
             } catch (NodeException e) {
                 failedChecks.add(e);
             }
@@ -149,16 +164,22 @@ final class BranchReader {
         for (int i = 0; i < block.path("uncles").size(); i++) {
             uncles.add(client.call("eth_getUncleByBlockHashAndIndex", hash.toString(), Quantity.format(i)));
         }
-        return new CheckedBlock(block, receipts, uncles, rules);
+        return new CheckedBlock(block, receipts, uncles, rules, this::rawTransaction);
+    }
+
+    private Optional<byte[]> rawTransaction(Hash hash) throws InterruptedException {
+        try {
+            JsonNode raw = client.call("eth_getRawTransactionByHash", hash.toString());
+            return Optional.of(ReplyFields.parse(raw, "raw transaction", Hex::parse));
+        } catch (NodeException e) {
+            // The block then fails its check, which says more than this does.
+            return Optional.empty();
+        }
     }
 
     private static List<RpcCall> bodyCalls(Hash hash) {
         return List.of(
                 RpcCall.of("eth_getBlockByHash", hash.toString(), true),
                 RpcCall.of("eth_getBlockReceipts", hash.toString()));
-    }
-
-    private static RpcCall trace(CheckedBlock block, Map<String, Object> tracer) {
-        return RpcCall.of("debug_traceBlockByHash", block.summary().hash().toString(), tracer);
     }
 }

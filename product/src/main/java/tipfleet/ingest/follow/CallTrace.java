@@ -2,10 +2,11 @@ package tipfleet.ingest.follow;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import tipfleet.protocol.ledger.Address;
 import tools.jackson.databind.JsonNode;
 
@@ -14,70 +15,88 @@ import tools.jackson.databind.JsonNode;
  * all that it called, even if those succeeded.
  *
  * @param payments in the order they were made; the transaction's own value is not among them
+ * @param doubtful the places in {@code payments} of those that may be {@link Echoes}
  * @param involved every account that was called or created, and so could have paid or created another
  * @param selfDestructed the contracts that ran SELFDESTRUCT
  */
 record CallTrace(
         boolean succeeded,
         List<Payment> payments,
+        List<Integer> doubtful,
         Set<Address> involved,
         Set<Address> created,
         Set<Address> selfDestructed) {
 
     record Payment(Address from, Address to, BigInteger value) {}
 
-    /**
-     * Since Cancun, an old contract that runs SELFDESTRUCT in its own favour changes nothing. The tracer of anvil then
-     * reports the transaction's latest payment once more, as the SELFDESTRUCT. A true one may look just the same, so
-     * only the balances can tell which reading is right.
-     */
-    enum Echoes {
-        IGNORED,
-        BELIEVED
-    }
-
-    static CallTrace of(CheckedTransaction transaction, JsonNode topCall, Echoes echoes) {
+    static CallTrace of(CheckedTransaction transaction, JsonNode topCall) {
         boolean succeeded = transaction.status().orElse(!topCall.hasNonNull("error"));
-        CallTrace trace =
-                new CallTrace(succeeded, new ArrayList<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
+        CallTrace trace = new CallTrace(
+                succeeded, new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
         if (succeeded) {
             if (!ReplyFields.address(topCall, "from").equals(transaction.from())) {
                 throw new NodeException("the node gave two senders for transaction " + transaction.hash());
             }
             trace.involved.add(transaction.target());
             if (transaction.creates()) {
+                if (topCall.hasNonNull("to")
+                        && !ReplyFields.address(topCall, "to").equals(transaction.target())) {
+                    throw new NodeException("the trace of transaction " + transaction.hash()
+                            + " creates another contract than its sender and nonce give");
+                }
                 trace.created.add(transaction.target());
             }
             Payment own = new Payment(transaction.from(), transaction.target(), transaction.value());
-            Predicate<Payment> isEcho = payment -> echoes == Echoes.IGNORED
-                    && payment.equals(trace.payments.isEmpty() ? own : trace.payments.getLast());
-            topCall.path("calls").forEach(call -> trace.add(call, isEcho));
+            topCall.path("calls").forEach(call -> trace.add(call, transaction.target(), own));
         }
         return trace;
     }
 
-    private void add(JsonNode call, Predicate<Payment> isEcho) {
+    /** With its doubts settled: the payments at those places were not made, and the others were. */
+    CallTrace without(Collection<Integer> places) {
+        List<Payment> made = IntStream.range(0, payments.size())
+                .filter(place -> !places.contains(place))
+                .mapToObj(payments::get)
+                .toList();
+        return new CallTrace(succeeded, made, List.of(), involved, created, selfDestructed);
+    }
+
+    /** @param running the account whose balance the calling code spends */
+    private void add(JsonNode call, Address running, Payment own) {
         if (call.hasNonNull("error")) {
             return;
         }
-        switch (ReplyFields.parse(call.path("type"), "call type", text -> text)) {
+        Address callee = switch (ReplyFields.parse(call.path("type"), "call type", text -> text)) {
             case "CALL" -> pay(payment(call));
             case "CREATE", "CREATE2" -> {
                 created.add(ReplyFields.address(call, "to"));
-                pay(payment(call));
+                yield pay(payment(call));
             }
             case "SELFDESTRUCT" -> {
                 // With no payment to echo, it names no heir.
-                if (call.hasNonNull("to") && !isEcho.test(payment(call))) {
-                    selfDestructed.add(ReplyFields.address(call, "from"));
-                    pay(payment(call));
+                if (call.hasNonNull("to")) {
+                    selfDestruct(payment(call), call.has("certain"), running, own);
                 }
+                yield running;
             }
             // These run other code as the caller, or change nothing. Their value is only what that code is told.
-            case "DELEGATECALL", "CALLCODE", "STATICCALL" -> {}
+            case "DELEGATECALL", "CALLCODE", "STATICCALL" -> running;
             default -> throw new NodeException("the node traced a call of the unknown type " + call.path("type"));
+        };
+        call.path("calls").forEach(inner -> add(inner, callee, own));
+    }
+
+    private void selfDestruct(Payment payment, boolean certain, Address running, Payment own) {
+        boolean repeats = !certain && payment.equals(payments.isEmpty() ? own : payments.getLast());
+        if (repeats && !payment.from().equals(running)) {
+            return;
         }
-        call.path("calls").forEach(inner -> add(inner, isEcho));
+        int place = payments.size();
+        selfDestructed.add(payment.from());
+        pay(payment);
+        if (repeats && payments.size() > place && !created.contains(running)) {
+            doubtful.add(place);
+        }
     }
 
     private static Payment payment(JsonNode call) {
@@ -87,11 +106,13 @@ record CallTrace(
                 ReplyFields.quantityOrZero(call, "value"));
     }
 
-    private void pay(Payment payment) {
+    /** Returns the payee. */
+    private Address pay(Payment payment) {
         involved.add(payment.from());
         involved.add(payment.to());
         if (payment.value().signum() > 0 && !payment.from().equals(payment.to())) {
             payments.add(payment);
         }
+        return payment.to();
     }
 }

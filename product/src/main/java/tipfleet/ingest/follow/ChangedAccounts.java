@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,12 +16,11 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tipfleet.ingest.follow.CallTrace.Echoes;
 import tipfleet.ingest.follow.EthereumNode.AccountAt;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Hash;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Finds the accounts that one block changed. No method of a node lists them, and real tracers leave some out. So it
@@ -36,23 +36,33 @@ final class ChangedAccounts {
 
     private record Reading(List<CallTrace> calls, List<Address> unbalanced) {}
 
+    private final TracedBlock traced;
     private final CheckedBlock block;
     private final List<List<CallTrace>> readings;
-    private final StateDiffs traced;
+
+    /** Each account that the prestate tracer names, with the nonce that the last transaction left it. */
+    private final Map<Address, Long> tracedNonces = new HashMap<>();
+
+    private final Set<Address> nonceChanged = new HashSet<>();
     private final Set<Authorization> authorizations = new HashSet<>();
     private final SortedSet<Address> candidates = new TreeSet<>();
 
-    ChangedAccounts(CheckedBlock block, List<JsonNode> topCalls, StateDiffs traced) {
-        this.block = block;
+    ChangedAccounts(TracedBlock traced) {
         this.traced = traced;
-        readings = Stream.of(Echoes.values())
-                .map(echoes -> block.calls(topCalls, echoes))
-                .distinct()
-                .toList();
+        block = traced.block();
+        readings = traced.readings();
+        for (StateDiff diff : traced.diffs()) {
+            diff.changes().forEach((address, change) -> {
+                tracedNonces.put(address, change.nonceAfter());
+                if (change.nonceAfter() != change.nonceBefore()) {
+                    nonceChanged.add(address);
+                }
+            });
+        }
         for (CheckedTransaction transaction : block.transactions()) {
             transaction.authorizations().forEach(json -> Authorization.of(json).ifPresent(authorizations::add));
         }
-        candidates.addAll(traced.nonces().keySet());
+        candidates.addAll(tracedNonces.keySet());
         authorizations.forEach(authorization -> candidates.add(authorization.authority()));
         for (List<CallTrace> calls : readings) {
             candidates.addAll(BalanceReplay.run(block, calls, BigInteger.ZERO, _ -> BigInteger.ZERO)
@@ -70,6 +80,20 @@ final class ChangedAccounts {
         return Stream.of(block.summary().parent(), block.summary().hash())
                 .flatMap(hash -> candidates.stream().map(address -> new AccountAt(address, hash)))
                 .toList();
+    }
+
+    /** The answers about the parent, and in place of those about the block, what the prestate tracer makes of them. */
+    Map<AccountAt, Account> asTraced(Map<AccountAt, Account> answers) {
+        Map<Address, Account> after = at(block.summary().parent(), answers);
+        for (StateDiff diff : traced.diffs()) {
+            diff.changes()
+                    .forEach((address, change) -> after.put(
+                            address, new Account(address, Amount.of(change.balanceAfter()), change.nonceAfter())));
+        }
+        Map<AccountAt, Account> replaced = new HashMap<>(answers);
+        after.forEach((address, account) ->
+                replaced.put(new AccountAt(address, block.summary().hash()), account));
+        return replaced;
     }
 
     /** Throws a {@link NodeException} if the block does not explain the answers. */
@@ -92,13 +116,15 @@ final class ChangedAccounts {
                                     balance(before, first),
                                     balance(after, first)));
         }
+        traced.requireDepositNonces(
+                address -> requireNonNull(before.get(address)).nonce());
         confirmNonces(node, before, after);
         // One wrong answer about the parent must not hide an account whose nonce alone changed.
         return new Explained(
                 best.calls(),
                 after.values().stream()
                         .filter(account -> !account.equals(before.get(account.address()))
-                                || traced.nonceChanged().contains(account.address())
+                                || nonceChanged.contains(account.address())
                                 || authorized(account.address(), account.nonce() - 1))
                         .toList());
     }
@@ -123,18 +149,23 @@ final class ChangedAccounts {
     /**
      * Nonces cannot be replayed without running code, so each needs a second witness. Asked about its head while it
      * mines, anvil answers from the next block, which passes in a moment. A tracer's omission does not pass, and then
-     * the node's lasting answer stands.
+     * the node's lasting answer stands. An authorization that seems unused is no such case, since the next block's nonce
+     * would be higher. Anyone can send one with every block, so it costs one more question and no pause.
      */
     private void confirmNonces(EthereumNode node, Map<Address, Account> before, Map<Address, Account> after)
             throws InterruptedException {
         List<Address> disputed = new ArrayList<>(after.keySet());
         disputed.removeIf(address -> hasWitness(requireNonNull(after.get(address)), before));
+        requireSameAnswers(
+                node,
+                after.values().stream()
+                        .filter(account -> authorized(account.address(), account.nonce()))
+                        .map(Account::address)
+                        .toList(),
+                after);
         for (long millis = FIRST_PAUSE_MILLIS; !disputed.isEmpty() && millis <= LAST_PAUSE_MILLIS; millis *= 2) {
             Thread.sleep(millis);
-            if (!after.values()
-                    .containsAll(node.accounts(disputed, block.summary().hash()).values())) {
-                throw new NodeException("the node's state at " + block.summary() + " changed while it was being read");
-            }
+            requireSameAnswers(node, disputed, after);
         }
         if (!disputed.isEmpty()) {
             LOG.warn(
@@ -144,12 +175,19 @@ final class ChangedAccounts {
         }
     }
 
+    private void requireSameAnswers(EthereumNode node, List<Address> addresses, Map<Address, Account> after)
+            throws InterruptedException {
+        if (!after.entrySet()
+                .containsAll(node.accounts(addresses, block.summary().hash()).entrySet())) {
+            throw new NodeException("the node's state at " + block.summary() + " changed while it was being read");
+        }
+    }
+
     private boolean hasWitness(Account answer, Map<Address, Account> before) {
         Address address = answer.address();
-        long witness = traced.nonces()
-                .getOrDefault(address, requireNonNull(before.get(address)).nonce());
-        boolean lastAuthorizationUnused = authorized(address, answer.nonce());
-        return !lastAuthorizationUnused && (answer.nonce() == witness || authorized(address, answer.nonce() - 1));
+        long witness = tracedNonces.getOrDefault(
+                address, requireNonNull(before.get(address)).nonce());
+        return answer.nonce() == witness || authorized(address, answer.nonce() - 1);
     }
 
     private boolean authorized(Address authority, long nonce) {

@@ -6,8 +6,8 @@ import static tipfleet.ingest.follow.Encoding.number;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import tipfleet.ingest.follow.Encoding.Encoded;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Block;
@@ -26,6 +26,11 @@ final class CheckedBlock {
     private static final Encoding WITHDRAWAL =
             Encoding.struct(number("index"), number("validatorIndex"), bytes("address"), number("amount"));
 
+    /** Gives a transaction in the form in which it was sent, if the node can. */
+    interface RawTransactions {
+        Optional<byte[]> find(Hash hash) throws InterruptedException;
+    }
+
     private final BlockHeader summary;
     private final CheckedHeader header;
     private final List<CheckedTransaction> transactions = new ArrayList<>();
@@ -36,7 +41,8 @@ final class CheckedBlock {
      * @param block the result of {@code eth_getBlockByHash}, with whole transactions
      * @throws NodeException if any part is not what the header commits to
      */
-    CheckedBlock(JsonNode block, JsonNode receipts, List<JsonNode> uncleHeaders, ChainRules rules) {
+    CheckedBlock(JsonNode block, JsonNode receipts, List<JsonNode> uncleHeaders, ChainRules rules, RawTransactions raw)
+            throws InterruptedException {
         summary = summary(block);
         header = CheckedHeader.of(block);
         List<Hash> hashes = block.path("transactions")
@@ -58,7 +64,10 @@ final class CheckedBlock {
                 .map(json -> WITHDRAWAL.read(json, "withdrawal"))
                 .toList();
 
-        require("transactionsRoot", TrieRoot.ofList(each(CheckedTransaction::envelope)), "transactions");
+        if (!TrieRoot.ofList(each(CheckedTransaction::envelope))
+                .equals(ReplyFields.hash(header.json(), "transactionsRoot"))) {
+            require("transactionsRoot", TrieRoot.ofList(withBlobs(raw)), "transactions");
+        }
         require("receiptsRoot", TrieRoot.ofList(each(CheckedTransaction::receiptEnvelope)), "receipts or logs");
         require("sha3Uncles", Hash.of(Keccak.hash(encodedUncles())), "uncles");
         // The OP Stack has no withdrawals of this kind, and uses their root for something else.
@@ -100,23 +109,21 @@ final class CheckedBlock {
         return withdrawals.stream().map(Encoded::json).toList();
     }
 
-    /** Each transaction's result, from a reply to {@code debug_traceBlockByHash}. */
-    List<JsonNode> traceResults(JsonNode traces) {
+    /** Checks that a reply to {@code debug_traceBlockByHash} has an entry for each transaction, and returns it. */
+    JsonNode oneForEach(JsonNode traces) {
         requireOneEach(each(CheckedTransaction::hash), traces, "traces", "txHash");
-        List<JsonNode> results = new ArrayList<>();
-        for (JsonNode trace : traces) {
-            if (!trace.path("result").isObject()) {
-                throw new NodeException("the node could not trace " + summary + ": " + "%.300s".formatted(trace));
-            }
-            results.add(trace.path("result"));
-        }
-        return results;
+        return traces;
     }
 
-    List<CallTrace> calls(List<JsonNode> topCalls, CallTrace.Echoes echoes) {
-        return IntStream.range(0, transactions.size())
-                .mapToObj(i -> CallTrace.of(transactions.get(i), topCalls.get(i), echoes))
-                .toList();
+    /** Some nodes show every deposit's nonce as 0. The true one is what its sender's was just before it. */
+    void takeDepositNonces(List<StateDiff> diffs) {
+        for (int i = 0; i < transactions.size(); i++) {
+            CheckedTransaction transaction = transactions.get(i);
+            StateDiff.Change sender = diffs.get(i).changes().get(transaction.from());
+            if (transaction.isDeposit() && sender != null) {
+                transaction.setDepositNonce(sender.nonceBefore());
+            }
+        }
     }
 
     /** @param calls one for each transaction */
@@ -140,6 +147,16 @@ final class CheckedBlock {
                 published,
                 accounts,
                 BlockExtras.of(chainId, json).toBytes());
+    }
+
+    /** Anvil takes its root over blob transactions as they were sent, with their blobs. */
+    private List<byte[]> withBlobs(RawTransactions raw) throws InterruptedException {
+        List<byte[]> envelopes = new ArrayList<>();
+        for (CheckedTransaction transaction : transactions) {
+            Optional<byte[]> sent = transaction.hasBlobs() ? raw.find(transaction.hash()) : Optional.empty();
+            envelopes.add(sent.filter(transaction::isWrappedIn).orElseGet(transaction::envelope));
+        }
+        return envelopes;
     }
 
     private boolean hasWithdrawals() {

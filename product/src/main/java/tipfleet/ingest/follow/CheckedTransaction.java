@@ -6,6 +6,7 @@ import static tipfleet.ingest.follow.Encoding.struct;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,23 @@ final class CheckedTransaction {
         return !transaction.hasNonNull("to");
     }
 
+    boolean isDeposit() {
+        return type == TransactionType.DEPOSIT;
+    }
+
+    long nonce() {
+        return ReplyFields.number(transaction, "nonce");
+    }
+
+    /** A deposit's nonce is no part of what is hashed, but decides which contract it creates. */
+    void setDepositNonce(long nonce) {
+        if (nonce < 0) {
+            throw new NodeException("the node traced a negative nonce for the deposit " + hash());
+        }
+        transaction.put("nonce", Quantity.format(nonce));
+        receipt.put("contractAddress", createdContract());
+    }
+
     BigInteger value() {
         return ReplyFields.quantity(transaction, "value");
     }
@@ -115,6 +133,21 @@ final class CheckedTransaction {
         return envelope;
     }
 
+    boolean hasBlobs() {
+        return type == TransactionType.BLOB;
+    }
+
+    /** Whether that is its network form (EIP-4844): its type, and a long list whose first item is its own fields. */
+    boolean isWrappedIn(byte[] sent) {
+        int lengthBytes = sent.length < 2 ? 0 : (sent[1] & 0xff) - 0xf7;
+        int start = 2 + lengthBytes;
+        int end = start + envelope.length - 1;
+        return lengthBytes > 0
+                && end <= sent.length
+                && sent[0] == envelope[0]
+                && Arrays.equals(sent, start, end, envelope, 1, envelope.length);
+    }
+
     /** As it stands in a block's list of transactions. */
     byte[] inBody() {
         return type == TransactionType.LEGACY ? envelope : Rlp.bytes(envelope);
@@ -135,7 +168,7 @@ final class CheckedTransaction {
                 creates() ? null : target(),
                 Amount.of(value()),
                 ReplyFields.parse(fee.total().toString(), "fee", Amount::new),
-                ReplyFields.number(transaction, "nonce"),
+                nonce(),
                 succeeded,
                 Bytes.wrap(ReplyFields.bytes(transaction, "input")),
                 TransactionExtras.of(transaction, receipt).toBytes(),
@@ -217,7 +250,7 @@ final class CheckedTransaction {
         receipt.put("type", Quantity.format(type.code()))
                 .put("gasUsed", Quantity.format(gasUsed))
                 .put("effectiveGasPrice", Quantity.format(fee.gasPrice()))
-                .put("contractAddress", creates() ? createdContract().toString() : null);
+                .put("contractAddress", createdContract());
         for (String name : TransactionFee.receiptFields(type, rules)) {
             if (json.hasNonNull(name)) {
                 receipt.set(name, json.path(name));
@@ -225,9 +258,11 @@ final class CheckedTransaction {
         }
     }
 
-    private Address createdContract() {
-        return Keccak.address(
-                Rlp.list(Rlp.bytes(from().toBytes()), Rlp.number(ReplyFields.quantity(transaction, "nonce"))));
+    private @Nullable String createdContract() {
+        return creates()
+                ? Keccak.address(Rlp.list(Rlp.bytes(from().toBytes()), Rlp.number(nonce())))
+                        .toString()
+                : null;
     }
 
     /** Each address and topic sets three of 2,048 bits (Yellow Paper, section 4.4.1). */

@@ -5,10 +5,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
@@ -21,6 +23,11 @@ import tools.jackson.databind.JsonNode;
 
 /** Asks an Ethereum node about its headers and accounts. {@link BranchReader} reads whole blocks. */
 final class EthereumNode implements FleetTree.Headers {
+    static final List<RpcCall> POLL =
+            List.of(RpcCall.of("eth_chainId"), RpcCall.of("eth_getBlockByNumber", "latest", false));
+
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
     /** What the node says of itself now. */
     record Status(long chainId, BlockHeader head) {}
 
@@ -34,8 +41,7 @@ final class EthereumNode implements FleetTree.Headers {
     }
 
     Status status() throws InterruptedException {
-        List<JsonNode> results =
-                client.batch(List.of(RpcCall.of("eth_chainId"), RpcCall.of("eth_getBlockByNumber", "latest", false)));
+        List<JsonNode> results = client.batch(POLL);
         return new Status(
                 ReplyFields.parse(results.get(0), "chain id", Quantity::parseLong),
                 CheckedBlock.summary(present(results.get(1), "latest")));
@@ -66,6 +72,18 @@ final class EthereumNode implements FleetTree.Headers {
         return CheckedBlock.summary(block(hash));
     }
 
+    boolean isAnvil() throws InterruptedException {
+        try {
+            return client.call("web3_clientVersion").stringValue("").startsWith("anvil/");
+        } catch (NodeBusyException e) {
+            throw e;
+        } catch (NodeException e) {
+            // Gateways refuse a method in many ways. It was a refusal, unless the node is away altogether.
+            status();
+            return false;
+        }
+    }
+
     Hash stateRoot(Hash block) throws InterruptedException {
         return ReplyFields.hash(CheckedHeader.of(block(block)).json(), "stateRoot");
     }
@@ -79,10 +97,8 @@ final class EthereumNode implements FleetTree.Headers {
 
     /** The node's safe and finalized heights, as far as they concern a block of its chain at that height. */
     Finality marksAsOf(long height) throws InterruptedException {
-        Optional<Long> finalized = marked("finalized", height);
-        long least = finalized.orElse(0L);
-        Optional<Long> safe = marked("safe", height).map(mark -> Math.max(mark, least));
-        return new Finality(safe.or(() -> finalized).orElse(null), finalized.orElse(null));
+        Finality given = new Finality(marked("safe"), marked("finalized"));
+        return Marks.upTo(height, Marks.highest(given, Finality.NONE));
     }
 
     SortedMap<Address, Account> accounts(Collection<Address> addresses, Hash block) throws InterruptedException {
@@ -124,9 +140,16 @@ final class EthereumNode implements FleetTree.Headers {
         return reply;
     }
 
-    private Optional<Long> marked(String tag, long limit) throws InterruptedException {
-        return client.callOnce("eth_getBlockByNumber", tag, false)
-                .map(block -> Math.min(limit, CheckedHeader.of(block).height()));
+    /** Null if the node has no such mark, or cannot give it now. A block is worth publishing without it. */
+    private @Nullable Long marked(String tag) throws InterruptedException {
+        try {
+            return client.blockIfAny(RpcCall.of("eth_getBlockByNumber", tag, false))
+                    .map(block -> CheckedHeader.of(block).height())
+                    .orElse(null);
+        } catch (NodeException e) {
+            LOG.warn("Cannot read the {} block, so that mark stays where it is: {}", tag, e.getMessage());
+            return null;
+        }
     }
 
     private JsonNode block(Hash hash) throws InterruptedException {

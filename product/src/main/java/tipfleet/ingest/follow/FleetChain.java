@@ -2,49 +2,60 @@ package tipfleet.ingest.follow;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Which chain the fleet holds, as its replicas say. Both sides of a hard fork share their early blocks, and a test
- * network that was reset keeps its id, so it takes both to name a chain. Safe for any thread.
+ * network that was reset keeps its id, so it takes both to name a chain. Old blocks may be only in the archive, which may
+ * be away, so they are asked for only when a node's chain does not fit the recent ones. Safe for any thread.
  */
 final class FleetChain {
-    record Origin(long chainId, BlockHeader firstBlock) {}
-
     private final List<URI> replicas;
-    private volatile @Nullable Origin origin;
+    private volatile @Nullable Long chainId;
+    private volatile @Nullable BlockHeader firstBlock;
 
     FleetChain(List<URI> replicas) {
         this.replicas = replicas;
     }
 
-    Origin origin() throws InterruptedException {
-        Origin known = origin;
+    long chainId() throws InterruptedException {
+        Long known = chainId;
         if (known == null) {
-            known = askReplicas();
-            origin = known;
+            known = ReplyFields.parse(ask("eth_chainId"), "chain id", Quantity::parseLong);
+            chainId = known;
         }
         return known;
     }
 
-    /** This process has just given an empty fleet its first block. */
-    void started(Origin published) {
-        origin = published;
+    BlockHeader firstBlock() throws InterruptedException {
+        BlockHeader known = firstBlock;
+        if (known == null) {
+            known = CheckedBlock.summary(ask("eth_getBlockByNumber", "earliest", false));
+            firstBlock = known;
+        }
+        return known;
     }
 
-    private Origin askReplicas() throws InterruptedException {
+    Optional<BlockHeader> blockAt(long height) throws InterruptedException {
+        JsonNode block = ask("eth_getBlockByNumber", Quantity.format(height), false);
+        return block.isNull() ? Optional.empty() : Optional.of(CheckedBlock.summary(block));
+    }
+
+    /** This process has just given an empty fleet its first block. */
+    void started(long id, BlockHeader first) {
+        chainId = id;
+        firstBlock = first;
+    }
+
+    private JsonNode ask(String method, Object... params) throws InterruptedException {
         String problem = "";
         for (URI replica : replicas) {
-            try (NodeClient rpc = new NodeClient(replica.resolve("/rpc"), 2)) {
-                List<JsonNode> results = rpc.batch(
-                        List.of(RpcCall.of("eth_chainId"), RpcCall.of("eth_getBlockByNumber", "earliest", false)));
-                return new Origin(
-                        ReplyFields.parse(results.get(0), "chain id", Quantity::parseLong),
-                        CheckedBlock.summary(results.get(1)));
+            try (NodeClient rpc = new NodeClient(replica.resolve("/rpc"), 1)) {
+                return rpc.call(method, params);
             } catch (NodeException e) {
                 problem = String.valueOf(e.getMessage());
             }

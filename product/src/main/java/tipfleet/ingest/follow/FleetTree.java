@@ -2,10 +2,13 @@ package tipfleet.ingest.follow;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
@@ -14,11 +17,11 @@ final class FleetTree {
     /** How many blocks are read ahead of the fleet at once. */
     static final int STRIDE = 16;
 
-    /**
-     * A fork abandons at most about this many blocks, so a node that is lower still is more likely stuck on a dead
-     * branch than leading a new one. If it does lead one, it is followed once the branch has grown.
-     */
-    static final int MAX_STEP_DOWN = 6;
+    /** The longest branch that the tip can cross in one step. */
+    static final int WHOLE_BRANCH = PostRules.MAX_STAGED_RUN + 1;
+
+    /** A node that is further below the head, on the head's own branch, does not count as one that can be followed. */
+    private static final int MAX_LAG = 6;
 
     /** Blocks that are further apart are mined on demand, and their spacing says nothing about a node's health. */
     private static final long LONGEST_INTERVAL_SECONDS = 20;
@@ -32,15 +35,20 @@ final class FleetTree {
 
     sealed interface Gap {}
 
-    /** The next blocks to publish, oldest first; none when the fleet knows the node's head. */
+    /** The next blocks to publish, oldest first; none when the node's head is the fleet's, or a little below it. */
     record Missing(List<BlockHeader> blocks) implements Gap {}
 
+    /** The node is well below the head: on its branch, or so low that the recent blocks cannot tell. */
     record NodeFarBehind() implements Gap {}
+
+    /** The node's head is on a branch that the fleet has left. No block is the tip twice, so only a new one can help. */
+    record Returned() implements Gap {}
 
     /** The node is on another chain, or forked below the final height. Its block {@code lowest} hangs from nothing. */
     record Unrelated(BlockHeader lowest) implements Gap {}
 
-    private final Set<Hash> blocks = new HashSet<>();
+    private final Map<Hash, BlockHeader> blocks = new HashMap<>();
+    private final Set<Hash> headBranch = new HashSet<>();
     private final BlockHeader head;
     private final long lowest;
     private final long highest;
@@ -48,7 +56,10 @@ final class FleetTree {
 
     FleetTree(BlockHeader head, List<BlockHeader> known) {
         this.head = head;
-        known.forEach(block -> blocks.add(block.hash()));
+        known.forEach(block -> blocks.put(block.hash(), block));
+        for (BlockHeader block = head; block != null; block = blocks.get(block.parent())) {
+            headBranch.add(block.hash());
+        }
         var heights = known.stream().mapToLong(BlockHeader::height).summaryStatistics();
         lowest = heights.getMin();
         highest = heights.getMax();
@@ -70,20 +81,56 @@ final class FleetTree {
         return blockIntervalSeconds;
     }
 
-    /** Walks down by parent hash, never by height, so the result is one branch even if the node forks meanwhile. */
-    Gap gapTo(BlockHeader nodeHead, Headers node) throws InterruptedException {
-        if (nodeHead.height() < head.height() - MAX_STEP_DOWN) {
-            return new NodeFarBehind();
+    /** Whether the recent blocks reach down to that height. */
+    boolean covers(long height) {
+        return height >= lowest;
+    }
+
+    /** Whether a node's chain has the fleet's head. */
+    boolean hasHead(BlockHeader nodeHead, Gap gap) {
+        return nodeHead.hash().equals(head.hash())
+                || (gap instanceof Missing(List<BlockHeader> next)
+                        && !next.isEmpty()
+                        && next.getFirst().parent().equals(head.hash()));
+    }
+
+    /** The height of the newest block that the head's branch shares with a branch that begins with this block. */
+    long forkHeight(BlockHeader first) {
+        BlockHeader block = blocks.get(first.parent());
+        while (block != null && !headBranch.contains(block.hash())) {
+            block = blocks.get(block.parent());
         }
-        BlockHeader block = nodeHead.height() <= highest + STRIDE ? nodeHead : node.header(highest + STRIDE);
+        return block == null ? lowest : block.height();
+    }
+
+    Gap gapTo(BlockHeader nodeHead, Headers node) throws InterruptedException {
+        if (!covers(nodeHead.height())) {
+            return new NodeFarBehind();
+        } else if (headBranch.contains(nodeHead.hash())) {
+            return nodeHead.height() < head.height() - MAX_LAG ? new NodeFarBehind() : new Missing(List.of());
+        } else if (blocks.containsKey(nodeHead.hash())) {
+            return new Returned();
+        }
+        Gap gap = walkDown(highest + STRIDE, nodeHead, node);
+        if (gap instanceof Missing(List<BlockHeader> next) && !next.isEmpty() && !hasHead(nodeHead, gap)) {
+            // A payment of the old branch may be in any block of the new one, so take as many as the tip can cross.
+            long top = Math.min(nodeHead.height(), next.getFirst().height() + WHOLE_BRANCH - 1);
+            return top == next.getLast().height() ? gap : walkDown(top, nodeHead, node);
+        }
+        return gap;
+    }
+
+    /** Goes by parent hash, never by height, so the result is one branch even if the node forks meanwhile. */
+    private Gap walkDown(long top, BlockHeader nodeHead, Headers node) throws InterruptedException {
+        BlockHeader block = nodeHead.height() <= top ? nodeHead : node.header(top);
         Deque<BlockHeader> missing = new ArrayDeque<>();
-        while (!blocks.contains(block.hash())) {
+        while (!blocks.containsKey(block.hash())) {
             missing.addFirst(block);
-            if (blocks.contains(block.parent())) {
+            if (blocks.containsKey(block.parent())) {
                 break;
             }
             if (block.height() <= lowest + 1) {
-                return nodeHead.height() < lowest ? new NodeFarBehind() : new Unrelated(block);
+                return new Unrelated(block);
             }
             BlockHeader parent = node.header(block.parent());
             if (parent.height() != block.height() - 1) {

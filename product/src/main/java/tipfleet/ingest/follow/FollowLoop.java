@@ -6,32 +6,25 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tipfleet.ingest.follow.CatchUp.Stride;
 import tipfleet.ingest.follow.EthereumNode.Status;
-import tipfleet.ingest.follow.FleetChain.Origin;
+import tipfleet.ingest.follow.FleetTree.Gap;
 import tipfleet.ingest.follow.FleetTree.Missing;
 import tipfleet.ingest.follow.FleetTree.NodeFarBehind;
+import tipfleet.ingest.follow.FleetTree.Returned;
 import tipfleet.ingest.follow.FleetTree.Unrelated;
 import tipfleet.ingest.follow.FollowerStatus.NodeStatus;
-import tipfleet.ingest.follow.StartState.FirstPart;
-import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.follow.ForkGuard.Witness;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.RefusedException;
-import tipfleet.protocol.chain.Finality;
-import tipfleet.protocol.chain.Placement;
-import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.SetupException;
 
 /**
  * Keeps the fleet's head at one node's. It stores nothing: each round compares what the feed knows with what the node
- * has, so a restart, a wiped feed and a second follower are all the ordinary case.
+ * has, so a restart, a wiped feed and a second follower are all the ordinary case. It decides what to publish, and
+ * {@link ChainCopier} does it.
  */
 final class FollowLoop implements Runnable {
-    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
     /** How long a block may stay unpublished before a standby reads it too. Tracing is dear, so one node does it. */
@@ -42,7 +35,9 @@ final class FollowLoop implements Runnable {
 
     private enum Round {
         PUBLISHED,
-        IDLE
+        IDLE,
+        /** The node is well, but on a branch that the fleet does not follow now. */
+        ELSEWHERE
     }
 
     /** A block that a standby has seen to be unpublished, and since when. */
@@ -51,28 +46,19 @@ final class FollowLoop implements Runnable {
     private final FollowSettings settings;
     private final NodeClient client;
     private final EthereumNode node;
-    private final FeedClient feed;
-    private final FleetChain fleet;
-    private final StartState startState;
+    private final FleetSide fleet;
+    private final Witness witness;
     private final NodeStatus status;
-    private final ForkGuard guard = new ForkGuard();
 
+    private @Nullable ChainCopier copier;
     private @Nullable Overdue overdue;
-    private @Nullable Hash reportedDeadHead;
 
-    FollowLoop(
-            FollowSettings settings,
-            NodeClient client,
-            FeedClient feed,
-            FleetChain fleet,
-            StartState startState,
-            NodeStatus status) {
+    FollowLoop(FollowSettings settings, NodeClient client, FleetSide fleet, Witness witness, NodeStatus status) {
         this.settings = settings;
         this.client = client;
         this.node = new EthereumNode(client);
-        this.feed = feed;
         this.fleet = fleet;
-        this.startState = startState;
+        this.witness = witness;
         this.status = status;
     }
 
@@ -83,8 +69,11 @@ final class FollowLoop implements Runnable {
         try {
             for (long pauseMillis = 0; ; Thread.sleep(pauseMillis)) {
                 try {
-                    pauseMillis = round() == Round.PUBLISHED ? 0 : pollMillis;
-                    status.succeeded();
+                    Round round = round();
+                    pauseMillis = round == Round.PUBLISHED ? 0 : pollMillis;
+                    if (round != Round.ELSEWHERE) {
+                        status.succeeded();
+                    }
                 } catch (NodeException | IOException | SetupException e) {
                     status.failed(explained(e));
                     pauseMillis = Math.max(pollMillis, Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS));
@@ -106,133 +95,85 @@ final class FollowLoop implements Runnable {
     }
 
     private Round round() throws IOException, InterruptedException {
-        LedgerView ledger = feed.ledger();
+        LedgerView ledger = fleet.feed().ledger();
+        fleet.posted().forgetUpTo(ledger.finalHeight());
+        if (copier != null) {
+            copier.restoreKept(ledger);
+        }
         Status now = node.status();
         BlockHeader head = ledger.head();
         if (head == null || ledger.tip() == null) {
             // Posting it again restores it, if the only feed that had it is gone.
             if (head == null || !ledger.missing().isEmpty()) {
-                publishFirst(now);
+                copier(now.chainId()).publishFirst(now, settings.startHeight());
             }
             return Round.IDLE;
         }
         if (head.height() < ledger.stateFrom()) {
-            startState.requireFile(ledger.stateFrom());
+            fleet.startState().requireFile(ledger.stateFrom());
         } else if (ledger.finalHeight() >= ledger.stateFrom()) {
-            startState.release();
+            fleet.startState().release();
         }
-        Origin origin = fleet.origin();
-        if (now.chainId() != origin.chainId()) {
+        if (now.chainId() != fleet.chain().chainId()) {
             throw new SetupException(client + " is on chain " + now.chainId() + ", but the fleet holds chain "
-                    + origin.chainId() + NEEDS_EMPTY_FLEET);
+                    + fleet.chain().chainId() + NEEDS_EMPTY_FLEET);
         }
-        BranchReader reader = reader(origin.chainId());
+        ChainCopier blocks = copier(now.chainId());
         status.heights(now.head().height(), head.height());
-        guard.fleetHeadIs(head.hash(), System.nanoTime());
-        guard.nodeHas(now.head().hash());
-        restore(ledger, reader);
+        blocks.restoreFromNode(ledger);
         FleetTree tree = new FleetTree(head, ledger.blocks());
-        return switch (tree.gapTo(now.head(), node)) {
-            case Missing(List<BlockHeader> blocks) -> close(blocks, tree, now.head(), ledger.stateFrom(), reader);
-            case NodeFarBehind() -> throw new NodeException(client + " is far behind the fleet's head " + head);
-            case Unrelated(BlockHeader lowest) -> throw unrelated(lowest, tree, origin, reader);
+        Gap gap = tree.gapTo(now.head(), node);
+        boolean hasHead = tree.hasHead(now.head(), gap);
+        witness.saw(head, now.head(), hasHead, System.nanoTime());
+        if (hasHead) {
+            fleet.alarm().end(head, () -> blocks.asPosted(head, ledger));
+        }
+        return switch (gap) {
+            case Missing(List<BlockHeader> next) -> close(next, tree, now.head(), ledger, blocks);
+            case Returned() -> returned(now.head(), tree, ledger, blocks);
+            case NodeFarBehind() -> throw farBehind(now.head(), tree, blocks);
+            case Unrelated(BlockHeader lowest) -> {
+                requireFirstBlock();
+                throw forkedTooDeep(lowest, tree, blocks);
+            }
         };
     }
 
-    private BranchReader reader(long id) {
-        return new BranchReader(
-                client,
-                id,
-                Optional.ofNullable(settings.rules())
-                        .or(() -> ChainRules.of(id))
-                        .orElseThrow(
-                                () -> new SetupException(
-                                        "the rules of chain " + id + " are unknown, and a balance"
-                                                + " that it changes outside any transaction would be wrong for good. If it changes"
-                                                + " balances only as Ethereum or the OP Stack does, give --rules ethereum or op-stack")));
-    }
-
-    private void publishFirst(Status now) throws IOException, InterruptedException {
-        BranchReader reader = reader(now.chainId());
-        if (now.head().height() < settings.startHeight()) {
-            throw new NodeException(client + " has not reached the start block " + settings.startHeight());
+    private ChainCopier copier(long chainId) throws InterruptedException {
+        if (copier == null || copier.chainId() != chainId) {
+            ChainRules rules = Optional.ofNullable(settings.rules())
+                    .or(() -> ChainRules.of(chainId))
+                    .orElseThrow(() -> new SetupException("the rules of chain " + chainId + " are unknown, and a"
+                            + " balance that it changes outside any transaction would be wrong for good. If it changes"
+                            + " balances only as Ethereum or the OP Stack does, give --rules ethereum or op-stack"));
+            copier = new ChainCopier(client, chainId, rules, fleet, witness, status);
         }
-        BlockHeader first = node.header(settings.startHeight());
-        FirstPart part = startState.firstPart(first, client);
-        Block block = reader.readFirst(first.hash(), part.accounts());
-        node.requireCanonical(first);
-        LOG.info(
-                "Starting chain {} at {} with {} accounts",
-                now.chainId(),
-                first,
-                block.accounts().size());
-        feed.publish(block, Placement.HEAD.with(new Finality(null, null, part.stateFrom())));
-        guard.nodeHas(first.hash());
-        fleet.started(new Origin(now.chainId(), first));
+        return copier;
     }
 
     private Round close(
-            List<BlockHeader> gap, FleetTree tree, BlockHeader nodeHead, long stateFrom, BranchReader reader)
+            List<BlockHeader> gap, FleetTree tree, BlockHeader nodeHead, LedgerView ledger, ChainCopier blocks)
             throws IOException, InterruptedException {
         if (gap.isEmpty()) {
             overdue = null;
             return Round.IDLE;
         }
-        gap.forEach(block -> guard.nodeHas(block.parent()));
-        if (!mayReplaceHead(tree) || awaitsAnotherNode(gap.getLast(), tree.head())) {
+        witness.has(gap.getFirst().parent());
+        gap.forEach(block -> witness.has(block.hash()));
+        boolean forks = !gap.getFirst().parent().equals(tree.head().hash());
+        if (forks && tree.forkHeight(gap.getFirst()) < ledger.finalHeight()) {
+            throw forkedTooDeep(gap.getFirst(), tree, blocks);
+        }
+        if (forks && !witness.mayReplaceHead(tree.blockIntervalSeconds())) {
+            status.elsewhere(client + " is on another branch than the fleet's head " + tree.head()
+                    + "; waiting to see which of them the ledger has left");
+            return Round.ELSEWHERE;
+        }
+        if (awaitsAnotherNode(gap.getLast(), tree.head()) || !blocks.publish(gap, nodeHead.height(), tree, ledger)) {
             return Round.IDLE;
-        }
-        // Blocks with parts of the starting state are too large to hold together.
-        boolean hasPart = gap.getFirst().height() <= stateFrom;
-        List<Block> branch = hasPart
-                ? List.of(read(gap.getFirst(), stateFrom, reader))
-                : reader.read(gap.stream().map(BlockHeader::hash).toList());
-        if (!publish(Stride.confirmed(branch, node), tree.head())) {
-            return Round.IDLE;
-        }
-        if (!hasPart) {
-            catchUp(gap.getLast(), nodeHead.height(), reader);
-        }
-        return Round.PUBLISHED;
-    }
-
-    private void catchUp(BlockHeader from, long nodeHeight, BranchReader reader)
-            throws IOException, InterruptedException {
-        try (CatchUp ahead = new CatchUp(node, reader, from, nodeHeight)) {
-            BlockHeader head = from;
-            for (Stride stride = ahead.next(); stride != null && publish(stride, head); stride = ahead.next()) {
-                head = stride.blocks().getLast().header();
-            }
-        }
-    }
-
-    /** Returns false if another follower has moved the head. */
-    private boolean publish(Stride stride, BlockHeader head) throws IOException, InterruptedException {
-        guard.nodeHas(stride.blocks().getLast().hash());
-        try {
-            feed.publishBranch(
-                    stride.blocks(), Placement.HEAD.onlyAfter(head.hash()).with(stride.marks()));
-        } catch (RefusedException e) {
-            if (e.code().equals("head_moved")) {
-                return false;
-            }
-            throw e;
         }
         overdue = null;
-        status.succeeded();
-        status.published(stride.blocks().stream().map(Block::header).toList(), head);
-        return true;
-    }
-
-    private Block read(BlockHeader header, long stateFrom, BranchReader reader) throws InterruptedException {
-        Block block = reader.read(header.hash());
-        return header.height() > stateFrom
-                ? block
-                : startState.withPart(block, fleet.origin().firstBlock(), stateFrom, node, reader);
-    }
-
-    private boolean mayReplaceHead(FleetTree tree) {
-        return guard.mayReplaceHead(tree.blockIntervalSeconds(), System.nanoTime());
+        return Round.PUBLISHED;
     }
 
     private boolean awaitsAnotherNode(BlockHeader wanted, BlockHeader head) {
@@ -243,43 +184,42 @@ final class FollowLoop implements Runnable {
         return status.isStandby() && now - overdue.sinceNanos() < STANDBY_NANOS;
     }
 
-    /** A feed that lost its disk may have held the only copy of a block that is not yet the tip. */
-    private void restore(LedgerView ledger, BranchReader reader) throws InterruptedException {
-        try {
-            // Staged blocks that the node still has are posted again with their branch.
-            for (BlockHeader block : ledger.blocks()) {
-                if (ledger.missing().contains(block.hash())) {
-                    Block read = read(block, ledger.stateFrom(), reader);
-                    node.requireCanonical(block);
-                    feed.restore(read);
-                    LOG.info("Posted {} again, which the fleet had lost", block);
-                }
-            }
-        } catch (NodeException | IOException e) {
-            // Carry on: if the node has abandoned these blocks, publishing their rivals frees the tip.
-            status.warn("cannot restore a block that the fleet has lost: " + e.getMessage());
+    private Round returned(BlockHeader nodeHead, FleetTree tree, LedgerView ledger, ChainCopier blocks)
+            throws IOException, InterruptedException {
+        status.elsewhere(client + " is at " + nodeHead + ", on a branch that the fleet has left; the fleet can return"
+                + " to it only with its next new block");
+        if (witness.headIsDead(tree.blockIntervalSeconds())) {
+            fleet.alarm().raise(tree.head(), () -> blocks.asPosted(nodeHead, ledger));
+        }
+        return Round.ELSEWHERE;
+    }
+
+    /** A node below the recent blocks may be catching up, or may be on another branch or chain. */
+    private NodeException farBehind(BlockHeader nodeHead, FleetTree tree, ChainCopier blocks)
+            throws IOException, InterruptedException {
+        if (!tree.covers(nodeHead.height())
+                && fleet.chain()
+                        .blockAt(nodeHead.height())
+                        .filter(ours -> !ours.hash().equals(nodeHead.hash()))
+                        .isPresent()) {
+            requireFirstBlock();
+            return forkedTooDeep(nodeHead, tree, blocks);
+        }
+        return new NodeException(client + " is far behind the fleet's head " + tree.head());
+    }
+
+    private void requireFirstBlock() throws InterruptedException {
+        BlockHeader first = fleet.chain().firstBlock();
+        if (!node.header(first.height()).hash().equals(first.hash())) {
+            throw new SetupException(
+                    client + " has none of the fleet's recent blocks, nor its first" + NEEDS_EMPTY_FLEET);
         }
     }
 
-    /** Says why the node has none of the fleet's recent blocks. If the ledger has forked, it tells the fleet too. */
-    private RuntimeException unrelated(BlockHeader lowest, FleetTree tree, Origin origin, BranchReader reader)
+    private NodeException forkedTooDeep(BlockHeader lowest, FleetTree tree, ChainCopier blocks)
             throws IOException, InterruptedException {
-        if (!node.header(origin.firstBlock().height())
-                .hash()
-                .equals(origin.firstBlock().hash())) {
-            return new SetupException(
-                    client + " has none of the fleet's recent blocks, nor its first" + NEEDS_EMPTY_FLEET);
-        }
-        if (mayReplaceHead(tree) && !tree.head().hash().equals(reportedDeadHead)) {
-            try {
-                // The refusal raises the fleet's alarm, which stands until a block is accepted.
-                feed.publish(reader.read(lowest.hash()), Placement.STAGED);
-            } catch (RefusedException e) {
-                if (!e.code().equals("fork_too_deep")) {
-                    throw e;
-                }
-                reportedDeadHead = tree.head().hash();
-            }
+        if (witness.headIsDead(tree.blockIntervalSeconds())) {
+            fleet.alarm().raise(tree.head(), () -> blocks.read(lowest));
         }
         return new NodeException(client + " has forked below the fleet's final height, so the fleet serves a dead"
                 + " branch (see \"A fork deeper than the window\" in docs/operations.md)");

@@ -17,7 +17,7 @@ import tipfleet.runtime.os.SetupException;
 
 /**
  * Keeps the fleet's head at that of some Ethereum nodes. Each node has a {@link FollowLoop} of its own, and the loops
- * get along as two followers on different hosts do, so failing over needs no mechanism of its own.
+ * get along as two followers on different hosts do, and ask each other only whether a fork is true.
  */
 public final class Follower implements AutoCloseable {
     /** Short, since a feed that is full may be waiting for blocks that only the next round restores. */
@@ -32,11 +32,16 @@ public final class Follower implements AutoCloseable {
 
     public Follower(FollowSettings settings, ApiClient api) {
         FeedClient feed = new FeedClient(api, settings.feeds(), FEED_PATIENCE);
-        FleetChain fleet = new FleetChain(settings.replicas());
-        StartState startState = new StartState(settings.stateFile(), settings.accountsPerBlock());
+        FleetSide fleet = new FleetSide(
+                feed,
+                new FleetChain(settings.replicas()),
+                new StartState(settings.stateFile(), settings.accountsPerBlock()),
+                new PostedBlocks(),
+                new DeadHeadAlarm(feed));
+        ForkGuard guard = new ForkGuard();
         for (URI node : settings.nodes()) {
             NodeClient client = resources.add(new NodeClient(node, settings.batchSize()));
-            loops.add(new FollowLoop(settings, client, feed, fleet, startState, status.add(client.toString())));
+            loops.add(new FollowLoop(settings, client, fleet, guard.add(), status.add(client.toString())));
         }
     }
 

@@ -169,6 +169,14 @@ final class FollowerStatus {
             }
         }
 
+        /** The node is well, but cannot be followed where it is. */
+        void elsewhere(String why) {
+            synchronized (FollowerStatus.this) {
+                set(false, null);
+                warn(why);
+            }
+        }
+
         void warn(String problem) {
             synchronized (FollowerStatus.this) {
                 long now = System.nanoTime();

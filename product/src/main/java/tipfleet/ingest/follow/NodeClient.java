@@ -7,15 +7,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcResponse;
+import tipfleet.runtime.net.AnswerTooLargeException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -25,15 +26,28 @@ import tools.jackson.databind.node.MissingNode;
  */
 final class NodeClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeClient.class);
-    private static final int METHOD_NOT_FOUND = -32601;
     private static final int LIMIT_EXCEEDED = -32005;
     private static final int TOO_MANY_REQUESTS = 429;
-    private static final int MAX_REPLY_BYTES = 256 << 20;
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long LONGEST_PAUSE_MILLIS = 30_000;
-    private static final long SHORTEST_TIMEOUT_MILLIS = 2_000;
-    private static final long LONGEST_TIMEOUT_MILLIS = 120_000;
     private static final Duration SMALL_BATCHES_LAST = Duration.ofMinutes(1);
+
+    /** A reply is held several times over while it is parsed, and a follower that catches up awaits several. */
+    private static final int MAX_REPLY_BYTES =
+            (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+    /** JSON-RPC's code, and that of EIP-1474 for a method that is switched off. */
+    private static final Set<Integer> NO_METHOD_CODES = Set.of(-32601, -32004);
+
+    /** Providers refuse a method under codes that mean anything. */
+    private static final Pattern NO_METHOD_WORDS = Pattern.compile(
+            "(?i)unsupported method|\\bmethod\\b.{0,60}\\bnot (found|supported|available|allowed|whitelisted)");
+
+    /** The specification's "Unknown block", and the code with which a node rejects a tag that it does not know. */
+    private static final Set<Integer> NO_BLOCK_CODES = Set.of(-39001, -32602);
+
+    /** Geth says "safe block not found", under the code of any other error. */
+    private static final Pattern NO_BLOCK_WORDS = Pattern.compile("(?i)block not found|unknown block");
 
     /** Few, since the likeliest error is a block that a fork took away, and no retry brings that back. */
     private static final int TRIES_AFTER_ERROR = 5;
@@ -46,6 +60,10 @@ final class NodeClient implements AutoCloseable {
 
     private enum Cause {
         TIMEOUT,
+        /** Even by itself, and given the longest time. */
+        LAST_TIMEOUT,
+        TOO_LARGE,
+        NO_BLOCK,
         RATE_LIMIT,
         UNKNOWN_METHOD,
         OTHER
@@ -53,11 +71,19 @@ final class NodeClient implements AutoCloseable {
 
     private record Failure(Cause cause, String message, Duration retryAfter) {
         int tries() {
-            return cause == Cause.RATE_LIMIT ? TRIES_WHEN_LIMITED : TRIES_AFTER_ERROR;
+            return switch (cause) {
+                case RATE_LIMIT -> TRIES_WHEN_LIMITED;
+                case LAST_TIMEOUT, TOO_LARGE -> 1;
+                case TIMEOUT, NO_BLOCK, UNKNOWN_METHOD, OTHER -> TRIES_AFTER_ERROR;
+            };
         }
 
         NodeException toException() {
-            return cause == Cause.UNKNOWN_METHOD ? new UnknownMethodException(message) : new NodeException(message);
+            return switch (cause) {
+                case UNKNOWN_METHOD -> new UnknownMethodException(message);
+                case TIMEOUT, RATE_LIMIT -> new NodeBusyException(message);
+                case LAST_TIMEOUT, TOO_LARGE, NO_BLOCK, OTHER -> new NodeException(message);
+            };
         }
 
         void pause(int triesInARow) throws InterruptedException {
@@ -70,13 +96,15 @@ final class NodeClient implements AutoCloseable {
 
     private final RpcEndpoint endpoint;
     private final int maxBatch;
+    private final CallPatience patience = new CallPatience();
     private volatile BatchLimit learnt;
 
-    /** By method, since a head takes a millisecond and a trace may take a minute. */
-    private final Map<String, Long> timeoutMillis = new ConcurrentHashMap<>();
-
     NodeClient(URI url, int maxBatch) {
-        endpoint = new RpcEndpoint(url, MAX_REPLY_BYTES);
+        this(url, maxBatch, MAX_REPLY_BYTES);
+    }
+
+    NodeClient(URI url, int maxBatch, int maxReplyBytes) {
+        endpoint = new RpcEndpoint(url, maxReplyBytes);
         this.maxBatch = maxBatch;
         learnt = new BatchLimit(maxBatch, System.nanoTime());
     }
@@ -85,11 +113,28 @@ final class NodeClient implements AutoCloseable {
         return batch(List.of(RpcCall.of(method, params))).getFirst();
     }
 
-    /** For what a node may lawfully lack: one try, and empty after any failure. */
-    Optional<JsonNode> callOnce(String method, Object... params) throws InterruptedException {
+    /** Asks for a block that the node may lawfully lack. Empty if it says so; any other failure is tried again. */
+    Optional<JsonNode> blockIfAny(RpcCall call) throws InterruptedException {
         List<JsonNode> results = unanswered(1);
-        attempt(List.of(RpcCall.of(method, params)), List.of(0), results);
+        Failure failure = attempt(List.of(call), List.of(0), results);
+        if (results.getFirst().isMissingNode() && failure.cause() != Cause.NO_BLOCK) {
+            failure.pause(1);
+            results = batch(List.of(call));
+        }
         return results.getFirst().asOptional().filter(result -> !result.isNull());
+    }
+
+    /** Throws {@link UnknownMethodException} if the node lacks the call's method. The call itself may fail. */
+    void requireMethod(RpcCall call) throws InterruptedException {
+        for (int tries = 1; ; tries++) {
+            Failure failure = attempt(List.of(call), List.of(0), unanswered(1));
+            if (failure.cause() != Cause.UNKNOWN_METHOD) {
+                return;
+            } else if (tries == failure.tries()) {
+                throw failure.toException();
+            }
+            failure.pause(tries);
+        }
     }
 
     /**
@@ -104,6 +149,7 @@ final class NodeClient implements AutoCloseable {
         int fruitlessTries = 0;
         int timeouts = 0;
         for (int first = 0; first < calls.size(); first = firstMissing(results, first)) {
+            size = Math.min(size, patience.mostCalls(calls.get(first)));
             List<Integer> places = IntStream.range(first, calls.size())
                     .filter(place -> results.get(place).isMissingNode())
                     .limit(size)
@@ -121,6 +167,8 @@ final class NodeClient implements AutoCloseable {
                 fruitlessTries = 0;
             } else if (failure.cause() == Cause.TIMEOUT && ++timeouts >= MAX_TIMEOUTS) {
                 throw failure.toException();
+            } else if (failure.cause() == Cause.TOO_LARGE && places.size() > 1) {
+                size = places.size() / 2;
             } else if (fruitlessTries > 0 && places.size() > 1) {
                 size = places.size() / 2;
                 halved = true;
@@ -147,14 +195,20 @@ final class NodeClient implements AutoCloseable {
     /** Sends the calls at those places, and fills in the results that come. Returns why any did not. */
     private Failure attempt(List<RpcCall> calls, List<Integer> places, List<JsonNode> results)
             throws InterruptedException {
+        List<RpcCall> request = places.stream().map(calls::get).toList();
+        String method = request.getFirst().method();
+        Duration allowed = patience.allowed(request);
+        long startNanos = System.nanoTime();
         RpcResponse response;
         try {
-            response = send(places.stream().map(calls::get).toList());
+            response = endpoint.send(request, allowed);
+        } catch (HttpTimeoutException e) {
+            LOG.warn("{} has not answered {} in {} ms; asking again", this, method, allowed.toMillis());
+            return noAnswer(patience.timedOut(request, allowed) ? Cause.TIMEOUT : Cause.LAST_TIMEOUT, e);
         } catch (IOException e) {
-            Cause cause = e instanceof HttpTimeoutException ? Cause.TIMEOUT : Cause.OTHER;
-            return new Failure(cause, this + " gave no answer: " + e.getMessage(), Duration.ZERO);
+            return noAnswer(e instanceof AnswerTooLargeException ? Cause.TOO_LARGE : Cause.OTHER, e);
         }
-        String method = calls.get(places.getFirst()).method();
+        patience.answered(request, Duration.ofNanos(System.nanoTime() - startNanos));
         for (var reply : response.replies().entrySet()) {
             int place = places.get(reply.getKey());
             if (reply.getValue().hasNonNull("error")) {
@@ -170,7 +224,7 @@ final class NodeClient implements AutoCloseable {
         List<Integer> codes = response.errors().stream()
                 .map(error -> error.path("code").intValue(0))
                 .toList();
-        if (codes.contains(METHOD_NOT_FOUND)) {
+        if (says(response, NO_METHOD_CODES, NO_METHOD_WORDS)) {
             return new Failure(Cause.UNKNOWN_METHOD, this + " does not offer " + method, response.retryAfter());
         }
         boolean limited = response.status() == TOO_MANY_REQUESTS
@@ -180,27 +234,18 @@ final class NodeClient implements AutoCloseable {
         String problem = codes.isEmpty()
                 ? "gave HTTP " + response.status() + " with no result for " + method
                 : "failed %s: %.300s".formatted(method, response.errors().getFirst());
-        return new Failure(limited ? Cause.RATE_LIMIT : Cause.OTHER, this + " " + problem, response.retryAfter());
+        Cause cause = says(response, NO_BLOCK_CODES, NO_BLOCK_WORDS) ? Cause.NO_BLOCK : Cause.OTHER;
+        return new Failure(limited ? Cause.RATE_LIMIT : cause, this + " " + problem, response.retryAfter());
     }
 
-    /** Waits four times as long as such calls have lately taken, and twice as long again after each time-out. */
-    private RpcResponse send(List<RpcCall> calls) throws IOException, InterruptedException {
-        String method = calls.getFirst().method();
-        long allowed = timeoutMillis.getOrDefault(method, SHORTEST_TIMEOUT_MILLIS);
-        long startNanos = System.nanoTime();
-        try {
-            RpcResponse response = endpoint.send(calls, Duration.ofMillis(allowed));
-            allowNext(method, Math.max(4 * (System.nanoTime() - startNanos) / 1_000_000, allowed * 9 / 10));
-            return response;
-        } catch (HttpTimeoutException e) {
-            LOG.warn("{} has not answered {} in {} ms; asking again", this, method, allowed);
-            allowNext(method, 2 * allowed);
-            throw e;
-        }
+    private Failure noAnswer(Cause cause, IOException why) {
+        return new Failure(cause, this + " gave no answer: " + why.getMessage(), Duration.ZERO);
     }
 
-    private void allowNext(String method, long millis) {
-        timeoutMillis.put(method, Math.clamp(millis, SHORTEST_TIMEOUT_MILLIS, LONGEST_TIMEOUT_MILLIS));
+    private static boolean says(RpcResponse response, Set<Integer> codes, Pattern words) {
+        return response.errors().stream()
+                .anyMatch(error -> codes.contains(error.path("code").intValue(0))
+                        || words.matcher(error.path("message").stringValue("")).find());
     }
 
     private static List<JsonNode> unanswered(int count) {

@@ -3,7 +3,7 @@ package tipfleet.ingest.follow;
 import org.jspecify.annotations.Nullable;
 
 /** The node gave no usable answer this time: it is away, it failed, or it forked between two calls. */
-sealed class NodeException extends RuntimeException permits UnknownMethodException {
+sealed class NodeException extends RuntimeException permits NodeBusyException, UnknownMethodException {
     private static final long serialVersionUID = 1;
 
     NodeException(String message) {

@@ -60,7 +60,7 @@ final class StartState {
     }
 
     synchronized FirstPart firstPart(BlockHeader first, NodeClient client) throws InterruptedException {
-        if (isAnvil(client)) {
+        if (new EthereumNode(client).isAnvil()) {
             return new FirstPart(AnvilState.at(first, client), 0);
         }
         if (file == null) {
@@ -95,6 +95,10 @@ final class StartState {
                 .filter(account -> !outdated.contains(account.address()))
                 .forEach(accounts::add);
         LOG.info("Block {} carries part {} of {} of the starting state", block.header(), index + 1, parts);
+        return withAccounts(block, accounts);
+    }
+
+    static Block withAccounts(Block block, List<Account> accounts) {
         return new Block(
                 block.height(),
                 block.hash(),
@@ -149,19 +153,5 @@ final class StartState {
     private static Changes changesOf(Block block) {
         return new Changes(
                 block.parent(), block.accounts().stream().map(Account::address).toList());
-    }
-
-    private boolean isAnvil(NodeClient client) throws InterruptedException {
-        try {
-            return client.call("web3_clientVersion").stringValue("").startsWith("anvil/");
-        } catch (UnknownMethodException e) {
-            return false;
-        } catch (NodeException e) {
-            // Gateways refuse a method in many ways. With a file, whose root is checked, the answer is not needed.
-            if (file == null) {
-                throw e;
-            }
-            return false;
-        }
     }
 }

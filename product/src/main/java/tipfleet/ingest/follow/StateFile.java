@@ -77,7 +77,7 @@ final class StateFile {
         }
     }
 
-    /** Returns its members, less those that may be huge: a list of accounts, and storage whose root is given. */
+    /** Returns its members, less those that may be huge: accounts, anvil's blocks, and storage whose root is given. */
     private ObjectNode readObject() {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw new IllegalArgumentException("expected a JSON object");
@@ -90,7 +90,7 @@ final class StateFile {
                     parser.nextToken();
                     add(address, readObject());
                 }
-            } else if (name.equals("storage") && members.has("root")) {
+            } else if (first == JsonToken.START_ARRAY || (name.equals("storage") && members.has("root"))) {
                 parser.skipChildren();
             } else if (first == JsonToken.VALUE_STRING) {
                 members.put(name, parser.getString());

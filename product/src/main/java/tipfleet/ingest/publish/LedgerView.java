@@ -10,6 +10,7 @@ import tipfleet.protocol.ledger.Hash;
  *
  * @param finalHeight no fork replaces a block at or below it
  * @param stateFrom the first height at which every account is known, if the ledger has given one; or 0
+ * @param safe the head's mark, if it has one; {@code finalized} likewise
  * @param blocks the newest final block, if there is one, and then every spent block that is not settled, parents first
  * @param staged the blocks that have not been the head and have no descendant that has, parents first
  * @param missing the blocks that the tip still needs, or that are staged, whose bytes no live feed has; parents first
@@ -19,6 +20,8 @@ public record LedgerView(
         @Nullable BlockHeader tip,
         long finalHeight,
         long stateFrom,
+        @Nullable Long safe,
+        @Nullable Long finalized,
         List<BlockHeader> blocks,
         List<BlockHeader> staged,
         List<Hash> missing) {}

@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.net.AnswerTooLargeException;
 import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.net.HttpConnections;
 import tipfleet.runtime.net.HttpConnections.Answer;
@@ -28,6 +30,7 @@ import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.SetupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -82,6 +85,7 @@ public final class RpcEndpoint implements AutoCloseable {
      * Sends the calls as one request. A lone call is not wrapped in a batch, since some servers take none.
      *
      * @throws HttpTimeoutException if the whole response has not come in time
+     * @throws AnswerTooLargeException if it is over the limit
      */
     public RpcResponse send(List<RpcCall> calls, Duration timeout) throws IOException, InterruptedException {
         List<Map<String, Object>> batch = new ArrayList<>();
@@ -167,6 +171,10 @@ public final class RpcEndpoint implements AutoCloseable {
             return (Hosts.isSecure(target) ? secure() : plain)
                     .exchangeOnce(server(target), head, body, Duration.ofNanos(deadlineNanos - System.nanoTime()));
         } catch (IOException e) {
+            if (e.getCause() instanceof ExecutionException failed
+                    && failed.getCause() instanceof AnswerTooLargeException tooLarge) {
+                throw tooLarge;
+            }
             throw e.getCause() instanceof TimeoutException ? new HttpTimeoutException("timed out") : e;
         }
     }
@@ -185,6 +193,8 @@ public final class RpcEndpoint implements AutoCloseable {
         try (InputStream body = compressed ? new GZIPInputStream(raw) : raw) {
             JsonNode tree = json.readTree(body);
             return tree.isArray() ? tree : List.of(tree);
+        } catch (StreamConstraintsException e) {
+            throw new AnswerTooLargeException(maxResponseBytes);
         } catch (JacksonException e) {
             return List.of();
         }

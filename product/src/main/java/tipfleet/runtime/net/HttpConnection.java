@@ -147,7 +147,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 exchange.sink.write(piece.content().nioBuffer());
             } else if (exchange.body.size()
                     > pool.maxAnswerBytes - piece.content().readableBytes()) {
-                throw new IOException("its answer is over " + pool.maxAnswerBytes + " bytes");
+                throw new AnswerTooLargeException(pool.maxAnswerBytes);
             } else {
                 exchange.body.writeBytes(ByteBufUtil.getBytes(piece.content()));
             }

@@ -30,15 +30,20 @@ public final class Lifecycle {
     public static void run(Callable<? extends AutoCloseable> start) throws Exception {
         Thread.setDefaultUncaughtExceptionHandler((thread, e) -> crash(e));
         DescriptorTable.grow();
-        PrintStream standardError = System.err;
-        System.setErr(new PrintStream(LOG_QUEUE, false, UTF_8));
-        try {
+        try (AutoCloseable _ = queueLog()) {
             closeOnSignal(start.call());
             new CountDownLatch(1).await();
-        } finally {
+        }
+    }
+
+    /** Until the result is closed, a log that nobody reads loses lines and stops no thread. */
+    public static AutoCloseable queueLog() {
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(LOG_QUEUE, false, UTF_8));
+        return () -> {
             LOG_QUEUE.drain(LAST_WORDS);
             System.setErr(standardError);
-        }
+        };
     }
 
     /** On SIGTERM or SIGINT, closes {@code running} and exits. Returns the means to call that off. */

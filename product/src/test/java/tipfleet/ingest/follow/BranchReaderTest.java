@@ -6,6 +6,7 @@ import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import static tipfleet.ingest.follow.ScriptedServer.json;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,69 @@ class BranchReaderTest {
         };
 
         assertThat(new EthereumNode(client).marksAsOf(9)).isEqualTo(Finality.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-32005, rate limit", "-32603, internal error"})
+    void aMarkIsAskedForAgainAfterAFailure(int code, String message) throws Exception {
+        seal();
+        AtomicInteger calls = new AtomicInteger();
+        server.script = (method, params) -> {
+            boolean safe = params.get(0).stringValue().equals("safe");
+            if (safe && calls.getAndIncrement() == 0) {
+                throw new ScriptedServer.RpcError(code, message);
+            }
+            return safe ? block : uncle;
+        };
+
+        assertThat(new EthereumNode(client).marksAsOf(9)).isEqualTo(new Finality(9L, 7L));
+    }
+
+    @Test
+    void aHeaderWithATrueHashAndAFalseBloomFilterGivesNoBlock() {
+        block.put("logsBloom", NO_LOGS.replaceFirst(".$", "1"));
+
+        assertThatThrownBy(() -> read(seal())).hasMessageContaining("do not give its logsBloom");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0xab, true", "0xac, false"})
+    void aRootOverTheBlobsTooCountsOnlyIfItCoversTheSameTransaction(String input, boolean same) throws Exception {
+        transaction.put("input", input);
+        byte[] fields = Arrays.copyOfRange(envelope(), 1, envelope().length);
+        byte[] sent = TransactionType.BLOB.envelope(Rlp.list(fields, Rlp.list(Rlp.bytes(new byte[300]))));
+        transaction.put("input", "0xab");
+        seal();
+        block.put("transactionsRoot", TrieRoot.ofList(List.of(sent)).toString());
+        Hash hash = Hash.of(Keccak.hash(seal(block)));
+        server.script = (method, params) -> method.equals("eth_getRawTransactionByHash")
+                ? JSON.valueToTree(Hex.format(sent))
+                : answer(method, params);
+
+        if (same) {
+            assertThat(read(hash).transactions()).hasSize(1);
+        } else {
+            assertThatThrownBy(() -> read(hash)).hasMessageContaining("transactionsRoot");
+        }
+    }
+
+    @Test
+    void aTransactionThatTheCallTracerGivesUpOnIsTracedByTheScript() throws Exception {
+        Block truth = read(seal());
+        server.script = (method, params) -> {
+            boolean usual = params.at("/1/tracer").stringValue("").equals("callTracer");
+            if (method.equals("debug_traceTransaction")) {
+                if (usual) {
+                    throw new ScriptedServer.RpcError(-32000, "execution timeout");
+                }
+                return topCall;
+            }
+            return usual
+                    ? json("[{'txHash':%s,'error':'execution timeout'}]".formatted(transaction.path("hash")))
+                    : answer(method, params);
+        };
+
+        assertThat(read(truth.hash())).isEqualTo(truth);
     }
 
     @Test

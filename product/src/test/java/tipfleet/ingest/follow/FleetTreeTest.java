@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tipfleet.ingest.follow.FleetTree.Gap;
 import tipfleet.ingest.follow.FleetTree.Missing;
 import tipfleet.ingest.follow.FleetTree.NodeFarBehind;
+import tipfleet.ingest.follow.FleetTree.Returned;
 import tipfleet.ingest.follow.FleetTree.Unrelated;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -37,7 +38,34 @@ class FleetTreeTest {
     void aNodeThatIsBehindMovesNothing() throws Exception {
         assertThat(gapTo(main.fork(28, 'a', 28))).isEqualTo(new Missing(List.of()));
         assertThat(gapTo(main.fork(3, 'a', 3))).isEqualTo(new NodeFarBehind());
-        assertThat(gapTo(main.fork(16, 'b', 18))).isEqualTo(new NodeFarBehind());
+        assertThat(gapTo(main.fork(18, 'a', 18))).isEqualTo(new NodeFarBehind());
+    }
+
+    @Test
+    void aForkInsideTheWindowIsFollowedHoweverLowItsHeadIs() throws Exception {
+        Branch node = main.fork(16, 'b', 18);
+
+        assertThat(gapTo(node)).isEqualTo(new Missing(node.range(17, 18)));
+    }
+
+    @Test
+    void aForkIsTakenWholeAsFarAsTheTipCanCrossIt() throws Exception {
+        Branch node = main.fork(28, 'b', 500);
+
+        assertThat(gapTo(main.fork(28, 'b', 55))).isEqualTo(new Missing(node.range(29, 55)));
+        assertThat(gapTo(node)).isEqualTo(new Missing(node.range(29, 61)));
+    }
+
+    @Test
+    void aReturnToABranchThatWasLeftIsNoLagAndItsNextBlockIsAFork() throws Exception {
+        Branch left = main.fork(26, 'b', 29);
+        List<BlockHeader> known = new ArrayList<>(main.range(14, 30));
+        known.addAll(left.range(27, 28));
+        FleetTree forked = new FleetTree(main.head(), known);
+
+        assertThat(forked.gapTo(left.header(28), left)).isEqualTo(new Returned());
+        assertThat(forked.gapTo(left.head(), left)).isEqualTo(new Missing(left.range(29, 29)));
+        assertThat(forked.forkHeight(left.head())).isEqualTo(26);
     }
 
     @Test

@@ -4,30 +4,92 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tipfleet.ingest.follow.ForkGuard.Witness;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
+/** The fleet's head is 16 on branch b, and a block comes every 12 s. */
 class ForkGuardTest {
-    private static final Hash OLD = new Hash(0, 0, 0, 1);
-    private static final Hash NEW = new Hash(0, 0, 0, 2);
+    private static final long INTERVAL = 12;
+    private static final BlockHeader SHARED = block('a', 10);
+    private static final BlockHeader HEAD = block('b', 16);
 
     private final ForkGuard guard = new ForkGuard();
+    private final Witness node = guard.add();
 
     @Test
-    void aHeadThatTheNodeHadMayBeReplacedAtOnce() {
-        guard.nodeHas(OLD);
-        guard.fleetHeadIs(OLD, 0);
+    void aHeadThatTheNodeHadMayBeReplacedAtOnceHoweverLowItsNewBranchIs() {
+        standsOn(node, HEAD, 0);
 
-        assertThat(guard.mayReplaceHead(12, 0)).isTrue();
+        assertThat(mayReplaceWith(block('a', 3), 0)).isTrue();
     }
 
     @Test
-    void anotherFollowersHeadStandsUntilItHasBeenStillForThreeIntervals() {
-        guard.nodeHas(OLD);
-        guard.fleetHeadIs(OLD, 0);
-        guard.fleetHeadIs(NEW, SECONDS.toNanos(100));
-        guard.fleetHeadIs(NEW, SECONDS.toNanos(130));
+    void afterARestartTheHeadStandsUntilItHasBeenStillForThreeIntervals() {
+        assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
+        assertThat(mayReplaceWith(block('a', 11), 135)).isFalse();
+        assertThat(mayReplaceWith(block('a', 11), 136)).isTrue();
+    }
 
-        assertThat(guard.mayReplaceHead(12, SECONDS.toNanos(135))).isFalse();
-        assertThat(guard.mayReplaceHead(12, SECONDS.toNanos(136))).isTrue();
+    @Test
+    void aStuckNodeNeverReplacesAHeadThatAnotherNodeHad() {
+        standsOn(guard.add(), HEAD, 0);
+
+        assertThat(mayReplaceWith(block('a', 11), 0)).isFalse();
+        assertThat(mayReplaceWith(block('a', 11), 1_000)).isFalse();
+    }
+
+    @Test
+    void aStuckNodeNeverReplacesAnotherFollowersHeadEvenIfItIsHigher() {
+        standsOn(node, block('a', 17), 0);
+
+        assertThat(mayReplaceWith(block('a', 17), 1)).isFalse();
+        assertThat(mayReplaceWith(block('a', 17), 1_000)).isFalse();
+    }
+
+    @Test
+    void anotherFollowersHeadFallsToABranchThatOutgrowsItWhileItIsStillForThreeIntervals() {
+        standsOn(node, SHARED, 0);
+
+        assertThat(mayReplaceWith(block('a', 15), 100)).isFalse();
+        assertThat(mayReplaceWith(block('a', 17), 135)).isFalse();
+        assertThat(mayReplaceWith(block('a', 16), 136)).isFalse();
+        assertThat(mayReplaceWith(block('a', 17), 136)).isTrue();
+    }
+
+    @Test
+    void aLowerBranchWaitsForANodeThatHasNotAnsweredSinceTheStart() {
+        Witness silent = guard.add();
+        mayReplaceWith(block('a', 11), 0);
+        assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
+
+        silent.saw(HEAD, SHARED, false, SECONDS.toNanos(100));
+
+        assertThat(mayReplaceWith(block('a', 11), 100)).isTrue();
+    }
+
+    @Test
+    void aNodeThatLeavesTheHeadForNoHigherBranchWaitsWhileAnotherStandsOnIt() {
+        standsOn(node, HEAD, 0);
+        standsOn(guard.add(), HEAD, 10);
+
+        assertThat(mayReplaceWith(block('a', 16), 11)).isFalse();
+        assertThat(mayReplaceWith(block('a', 17), 11)).isTrue();
+        assertThat(node.headIsDead(INTERVAL)).isFalse();
+        assertThat(mayReplaceWith(block('a', 16), 12)).isTrue();
+        assertThat(node.headIsDead(INTERVAL)).isTrue();
+    }
+
+    private boolean mayReplaceWith(BlockHeader nodeHead, long seconds) {
+        node.saw(HEAD, nodeHead, false, SECONDS.toNanos(seconds));
+        return node.mayReplaceHead(INTERVAL);
+    }
+
+    private static void standsOn(Witness witness, BlockHeader head, long seconds) {
+        witness.saw(head, head, true, SECONDS.toNanos(seconds));
+    }
+
+    private static BlockHeader block(char branch, int height) {
+        return new BlockHeader(height, new Hash(branch, 0, 0, height), new Hash(branch, 0, 0, height - 1), 0, 0);
     }
 }

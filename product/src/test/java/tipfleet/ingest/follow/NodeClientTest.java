@@ -161,6 +161,26 @@ class NodeClientTest {
                 .hasMessageEndingWith("does not offer debug_traceBlockByHash");
     }
 
+    @ParameterizedTest
+    @CsvSource({"-32004, no", "-32600, Unsupported method: debug_x", "-32000, method debug_x is not whitelisted"})
+    void aMissingMethodIsKnownUnderOtherCodes(int code, String message) {
+        server.script = (method, params) -> {
+            throw new RpcError(code, message);
+        };
+
+        assertThatThrownBy(() -> client.requireMethod(RpcCall.of("debug_x")))
+                .isInstanceOf(UnknownMethodException.class);
+    }
+
+    @Test
+    void aBatchThatGetsNoAnswerIsHalved() throws Exception {
+        CompletableFuture<Refusal> never = new CompletableFuture<>();
+        server.refusal = request -> request.isArray() && request.size() > 10 ? never.join() : null;
+
+        assertEchoes();
+        never.cancel(true);
+    }
+
     private void assertEchoes() throws InterruptedException {
         List<Integer> numbers = IntStream.range(0, 50).boxed().toList();
 

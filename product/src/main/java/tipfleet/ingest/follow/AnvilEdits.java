@@ -1,0 +1,80 @@
+package tipfleet.ingest.follow;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.storage.ethereum.Keccak;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds what {@code anvil_setBalance}, {@code anvil_setNonce} and their like have done. They edit the state of anvil's
+ * head after it was mined, and no trace shows that. But the state then no longer has the root that the header gives,
+ * and any proof begins with its root. The next block is published with every account that anvil has. Safe for any
+ * thread.
+ */
+final class AnvilEdits {
+    /** Enough of the end of a key to name it, and little enough that any leaf has it whole. */
+    private static final int KEY_END_BYTES = 16;
+
+    private final NodeClient client;
+    private final EthereumNode node;
+
+    AnvilEdits(NodeClient client) {
+        this.client = client;
+        this.node = new EthereumNode(client);
+    }
+
+    /** Anvil's genesis header has no true root, so that block always counts as edited. */
+    boolean isEdited(Hash block) throws InterruptedException {
+        JsonNode root = client.batch(List.of(proof(new Address(0, 0, 0), block)))
+                .getFirst()
+                .at("/accountProof/0");
+        return !Hash.of(Keccak.hash(ReplyFields.parse(root, "proof", Hex::parse)))
+                .equals(node.stateRoot(block));
+    }
+
+    Block completed(Block block) throws InterruptedException {
+        if (!isEdited(block.parent())) {
+            return block;
+        }
+        Map<Address, Account> accounts = AnvilState.listed(block.header(), client);
+        absent(accounts, block.hash()).forEach(accounts::remove);
+        block.accounts().forEach(account -> accounts.put(account.address(), account));
+        return StartState.withAccounts(block, List.copyOf(accounts.values()));
+    }
+
+    /**
+     * An account that was set to zero must be published. One that was made later reads as zero too, and must not be,
+     * or the block's content would depend on when it was read.
+     */
+    private List<Address> absent(Map<Address, Account> accounts, Hash block) throws InterruptedException {
+        List<Address> empty = accounts.values().stream()
+                .filter(account -> account.equals(Account.unknown(account.address())))
+                .map(Account::address)
+                .toList();
+        Iterator<JsonNode> proofs = client.batch(
+                        empty.stream().map(address -> proof(address, block)).toList())
+                .iterator();
+        List<Address> absent = new ArrayList<>();
+        for (Address address : empty) {
+            byte[] key = Keccak.hash(address.toBytes());
+            String keyEnd = Hex.format(Arrays.copyOfRange(key, key.length - KEY_END_BYTES, key.length));
+            if (!proofs.next().path("accountProof").toString().contains(keyEnd.substring(2))) {
+                absent.add(address);
+            }
+        }
+        return absent;
+    }
+
+    private static RpcCall proof(Address address, Hash block) {
+        return RpcCall.of("eth_getProof", address.toString(), List.of(), Map.of("blockHash", block.toString()));
+    }
+}

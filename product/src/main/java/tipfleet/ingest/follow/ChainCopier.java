@@ -1,0 +1,208 @@
+package tipfleet.ingest.follow;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.ingest.follow.CatchUp.Stride;
+import tipfleet.ingest.follow.EthereumNode.Status;
+import tipfleet.ingest.follow.FollowerStatus.NodeStatus;
+import tipfleet.ingest.follow.ForkGuard.Witness;
+import tipfleet.ingest.follow.StartState.FirstPart;
+import tipfleet.ingest.publish.BranchPoster;
+import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.LedgerView;
+import tipfleet.ingest.publish.RefusedException;
+import tipfleet.protocol.chain.Finality;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+
+/** Reads blocks from one node and posts them to the fleet. Belongs to that node's {@link FollowLoop}. */
+final class ChainCopier {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
+    private final NodeClient client;
+    private final EthereumNode node;
+    private final long chainId;
+    private final BranchReader reader;
+    private final FleetSide fleet;
+    private final FeedClient feed;
+    private final Witness witness;
+    private final NodeStatus status;
+
+    /** Throws {@link UnknownMethodException} if the node lacks an API, which empty blocks would not show. */
+    ChainCopier(NodeClient client, long chainId, ChainRules rules, FleetSide fleet, Witness witness, NodeStatus status)
+            throws InterruptedException {
+        this.client = client;
+        this.node = new EthereumNode(client);
+        this.chainId = chainId;
+        this.reader = new BranchReader(client, chainId, rules, node.isAnvil() ? new AnvilEdits(client) : null);
+        this.fleet = fleet;
+        this.feed = fleet.feed();
+        this.witness = witness;
+        this.status = status;
+        reader.requireMethods();
+    }
+
+    long chainId() {
+        return chainId;
+    }
+
+    void publishFirst(Status now, long startHeight) throws IOException, InterruptedException {
+        if (now.head().height() < startHeight) {
+            throw new NodeException(client + " has not reached the start block " + startHeight);
+        }
+        BlockHeader first = node.header(startHeight);
+        FirstPart part = fleet.startState().firstPart(first, client);
+        Block block = reader.readFirst(first.hash(), part.accounts());
+        node.requireCanonical(first);
+        LOG.info(
+                "Starting chain {} at {} with {} accounts",
+                chainId,
+                first,
+                block.accounts().size());
+        witness.has(first.hash());
+        feed.publish(block, Placement.HEAD.with(new Finality(null, null, part.stateFrom())));
+        fleet.posted().add(block);
+        fleet.chain().started(chainId, first);
+    }
+
+    /**
+     * Publishes the gap as one branch, and then the node's chain up to {@code nodeHeight}. Returns false if another
+     * follower has moved the head first.
+     */
+    boolean publish(List<BlockHeader> gap, long nodeHeight, FleetTree tree, LedgerView ledger)
+            throws IOException, InterruptedException {
+        long stateFrom = ledger.stateFrom();
+        boolean forks = !gap.getFirst().parent().equals(tree.head().hash());
+        // Blocks with parts of the starting state are large, and only a fork needs several in one step.
+        boolean onePart = !forks && gap.getFirst().height() <= stateFrom;
+        List<BlockHeader> branch = onePart ? gap.subList(0, 1) : gap;
+        Finality inherited =
+                Marks.upTo(tree.forkHeight(gap.getFirst()), new Finality(ledger.safe(), ledger.finalized()));
+        try {
+            Finality marks = postBranch(branch, tree.head(), inherited, stateFrom);
+            if (branch.getLast().height() > stateFrom) {
+                catchUp(branch.getLast(), marks, nodeHeight);
+            }
+            return true;
+        } catch (RefusedException e) {
+            if (e.code().equals("head_moved")) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** Posts again the lost blocks that this process still has. It needs no node. */
+    void restoreKept(LedgerView ledger) throws InterruptedException {
+        for (Hash hash : ledger.missing()) {
+            Optional<Block> kept = fleet.posted().find(hash);
+            if (kept.isPresent()) {
+                restore(kept::get);
+            }
+        }
+    }
+
+    /** Posts the other lost blocks again. Staged ones that the node still has are posted with their branch. */
+    void restoreFromNode(LedgerView ledger) throws InterruptedException {
+        for (BlockHeader block : ledger.blocks()) {
+            if (ledger.missing().contains(block.hash())
+                    && fleet.posted().find(block.hash()).isEmpty()
+                    && !restore(() -> asPosted(block, ledger))) {
+                return;
+            }
+        }
+    }
+
+    /** A block that the fleet knows, with the content that it was posted with. */
+    Block asPosted(BlockHeader header, LedgerView ledger) throws InterruptedException {
+        Optional<Block> kept = fleet.posted().find(header.hash());
+        return kept.isPresent() ? kept.get() : readConfirmed(header, ledger.stateFrom());
+    }
+
+    Block read(BlockHeader header) throws InterruptedException {
+        return reader.read(header.hash());
+    }
+
+    /** Returns the marks that the last block got. */
+    private Finality postBranch(List<BlockHeader> branch, BlockHeader head, Finality inherited, long stateFrom)
+            throws IOException, InterruptedException {
+        BlockHeader last = branch.getLast();
+        if (branch.getFirst().height() > stateFrom) {
+            List<Block> blocks =
+                    reader.read(branch.stream().map(BlockHeader::hash).toList());
+            return postStride(Stride.confirmed(blocks, node), head, inherited);
+        }
+        // Blocks with parts are too large to hold together, so each is staged before the next is read.
+        Finality marks = Marks.highest(node.marksAsOf(last.height()), inherited);
+        BranchPoster poster =
+                new BranchPoster(Placement.HEAD.onlyAfter(head.hash()).with(marks));
+        for (BlockHeader header : branch) {
+            Block block = readConfirmed(header, stateFrom);
+            if (header.equals(last)) {
+                poster.finish(placement -> feed.publish(block, placement));
+            } else {
+                poster.add(placement -> feed.publish(block, placement));
+            }
+            fleet.posted().add(block);
+        }
+        published(branch, head);
+        return marks;
+    }
+
+    private void catchUp(BlockHeader from, Finality inherited, long nodeHeight)
+            throws IOException, InterruptedException {
+        try (CatchUp ahead = new CatchUp(node, reader, from, nodeHeight)) {
+            BlockHeader head = from;
+            Finality marks = inherited;
+            for (Stride stride = ahead.next(); stride != null; stride = ahead.next()) {
+                marks = postStride(stride, head, marks);
+                head = stride.blocks().getLast().header();
+            }
+        }
+    }
+
+    private Finality postStride(Stride stride, BlockHeader head, Finality inherited)
+            throws IOException, InterruptedException {
+        Finality marks = Marks.highest(stride.marks(), inherited);
+        // Before the post, which may work though it seems to fail.
+        stride.blocks().forEach(block -> witness.has(block.hash()));
+        feed.publishBranch(
+                stride.blocks(), Placement.HEAD.onlyAfter(head.hash()).with(marks));
+        stride.blocks().forEach(fleet.posted()::add);
+        published(stride.blocks().stream().map(Block::header).toList(), head);
+        return marks;
+    }
+
+    private void published(List<BlockHeader> blocks, BlockHeader oldHead) {
+        status.succeeded();
+        status.published(blocks, oldHead);
+    }
+
+    private Block readConfirmed(BlockHeader header, long stateFrom) throws InterruptedException {
+        Block block = read(header);
+        if (header.height() <= stateFrom) {
+            block = fleet.startState().withPart(block, fleet.chain().firstBlock(), stateFrom, node, reader);
+        }
+        node.requireCanonical(header);
+        return block;
+    }
+
+    /** A feed that lost its disk may have held the only copy of a block that is not yet the tip. */
+    private boolean restore(BlockSource lost) throws InterruptedException {
+        try {
+            Block block = lost.read();
+            feed.restore(block);
+            LOG.info("Posted {} again, which the fleet had lost", block.header());
+            return true;
+        } catch (NodeException | IOException e) {
+            // Carry on: if the node has abandoned these blocks, publishing their rivals frees the tip.
+            status.warn("cannot restore a block that the fleet has lost: " + e.getMessage());
+            return false;
+        }
+    }
+}
