@@ -1,5 +1,7 @@
 package tipfleet.cli;
 
+import tipfleet.serving.replica.RestartingReplica;
+
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -10,7 +12,6 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.replica.FolderUpgrade;
 import tipfleet.serving.replica.Priorities;
-import tipfleet.serving.replica.Replica;
 import tipfleet.serving.replica.ReplicaLoops;
 import tipfleet.serving.replica.ReplicaSettings;
 import tipfleet.storage.archive.Archive;
@@ -38,7 +39,7 @@ final class ReplicaCommand implements Callable<Integer> {
             Resources open = new Resources();
             open.add(HeapKeeper.start());
             ReplicaLoops loops = open.add(ReplicaLoops.create(1, 1, queryThreads));
-            open.add(Replica.start(settings, network, archive, loops));
+            open.add(RestartingReplica.start(settings, network, archive, loops));
             FolderUpgrade.start(network.fleet(), node.data(), archive, ArchiveRecords::newestChain);
             return open;
         });

@@ -1,5 +1,7 @@
 package tipfleet.lab.cli;
 
+import tipfleet.serving.replica.RestartingReplica;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +18,6 @@ import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
-import tipfleet.serving.replica.Replica;
 import tipfleet.serving.replica.ReplicaLoops;
 import tipfleet.storage.store.StoreSettings;
 
@@ -52,7 +53,7 @@ final class SwarmCommand implements Callable<Integer> {
         int threads = Math.ceilDiv(count, REPLICAS_PER_LOOP);
         Resources open = new Resources();
         ReplicaLoops loops = open.add(ReplicaLoops.create(threads, threads, threads));
-        List<Replica> replicas = new ArrayList<>();
+        List<RestartingReplica> replicas = new ArrayList<>();
         open.add(() -> {
             try (ExecutorService together = Executors.newCachedThreadPool()) {
                 replicas.forEach(each -> together.execute(each::close));
@@ -61,7 +62,7 @@ final class SwarmCommand implements Callable<Integer> {
         for (int index = 0; index < count; index++) {
             String id = node.id() + "-" + index;
             int port = node.port() + Ports.PER_NODE * index;
-            replicas.add(Replica.start(
+            replicas.add(RestartingReplica.start(
                     replica.settings(id, node.data().resolve(id), port, StoreSettings.SMALL),
                     network,
                     node.archive(),

@@ -192,7 +192,7 @@ class BackupsIT {
 
         fleet.awaitView(fleet.leader(), view -> view.path("alarms").toString().contains("lost"));
         assertServe(THREE, rival);
-        assertServe(THREE, fleet.publishBranch(ledger, rival, 1));
+        assertServe(fleet.ids("replica"), fleet.publishBranch(ledger, rival, 1));
     }
 
     /** They were only paused, so they still have the snapshot of their last tip, whose epoch now names another block. */

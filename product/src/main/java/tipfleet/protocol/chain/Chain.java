@@ -41,6 +41,7 @@ import tipfleet.protocol.ledger.Hash;
  *     branch only grows
  * @param recentSettled the last entries of the settled log, which has {@code settledCount} in all
  * @param dropped the last blocks that lost a fork for good without being served, oldest first
+ * @param lineage where the last generations took this chain over, oldest first. Release 0.5.0 drops it, and no command depends on it
  */
 public record Chain(
         long version,
@@ -51,7 +52,8 @@ public record Chain(
         long lastFork,
         long settledCount,
         List<Settled> recentSettled,
-        List<Dropped> dropped) {
+        List<Dropped> dropped,
+        List<GenerationStart> lineage) {
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
@@ -77,10 +79,11 @@ public record Chain(
         blocks = List.copyOf(blocks);
         staged = List.copyOf(staged);
         recentSettled = List.copyOf(recentSettled);
+        lineage = List.copyOf(lineage);
         dropped = List.copyOf(dropped);
     }
 
-    /** A chain that has dropped nothing. */
+    /** A chain that has dropped nothing, and has no lineage. */
     public Chain(
             long version,
             @Nullable Root root,
@@ -90,7 +93,7 @@ public record Chain(
             long lastFork,
             long settledCount,
             List<Settled> recentSettled) {
-        this(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, List.of());
+        this(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, List.of(), List.of());
     }
 
     /** The newest block, which is where the ledger is going. */
@@ -119,7 +122,7 @@ public record Chain(
      */
     public Chain inGeneration(int generation) {
         long next = Math.max(version + 1, Terms.of(generation, 0));
-        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled, dropped);
+        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled, dropped, GenerationStart.after(this, generation));
     }
 
     /** Looks in the tree. */
@@ -291,7 +294,7 @@ public record Chain(
     private Chain withStaged(BlockInfo block, Finality given) {
         List<Staged> waiting = new ArrayList<>(staged);
         waiting.add(new Staged(block, given.inheriting(finalityOf(block.parent()))));
-        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled, dropped)
+        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled, dropped, lineage)
                 .forgettingDeadBlocks(block);
     }
 
@@ -313,7 +316,7 @@ public record Chain(
         Root base = root == null ? new Root(block.height() - run.size() - 1, forkPoint, Finality.NONE) : root;
         boolean forks = forks(block);
         Chain grown = new Chain(
-                order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled, dropped);
+                order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled, dropped, lineage);
         return forks ? grown.forgettingDeadBlocks(block) : grown;
     }
 
@@ -337,7 +340,7 @@ public record Chain(
                 blocks.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
         List<Staged> waiting =
                 staged.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
-        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, dropped);
+        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, dropped, lineage);
     }
 
     private Chain withTip(ChainEvent.TipMoved move) {
@@ -381,7 +384,7 @@ public record Chain(
                 lastFork,
                 count,
                 recent,
-                droppingAllBut(survivors, branch));
+                droppingAllBut(survivors, branch), lineage);
     }
 
     private List<Dropped> droppingAllBut(Set<Hash> survivors, List<Registered> tipBranch) {

@@ -102,7 +102,8 @@ public record ImportPlan(
 
     private static List<Settled> contiguous(long from, List<Settled> known, List<Settled> recent) {
         List<Settled> entries = new ArrayList<>();
-        Stream.concat(known.stream(), recent.stream())
+        // The sort is stable, so the chain's word comes before a peer's.
+        Stream.concat(recent.stream(), known.stream())
                 .sorted(Comparator.comparingLong(Settled::sequence))
                 .forEachOrdered(entry -> {
                     if (entry.sequence() == from + entries.size()) {

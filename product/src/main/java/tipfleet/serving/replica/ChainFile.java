@@ -14,7 +14,7 @@ import tipfleet.runtime.os.VersionedFile;
 import tipfleet.storage.store.BlockStore;
 
 /**
- * The newest chain that this replica has heard. It may seed the coordinator's next generation.
+ * The newest chain with which this replica's store is known to agree. It may seed the coordinator's next generation.
  * It is written in the background, while the newest block is being fetched. A damaged file counts as none.
  */
 public final class ChainFile implements AutoCloseable {

@@ -1,5 +1,8 @@
 package tipfleet.serving.replica;
 
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.protocol.chain.StampedChain;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,9 +43,6 @@ final class Importer implements AutoCloseable {
 
     /** A served block that is further below the tip holds nothing back, so peers send it only as they have time. */
     private static final int URGENT_BELOW_TIP = 2;
-
-    private static final String OTHER_FINAL_CHAIN = "its final blocks are of a history that the coordinator has lost;"
-            + " keep its data folder for `tipfleet export`, and start it on an empty one";
 
     /**
      * Where importing stands after a plan.
@@ -91,10 +91,12 @@ final class Importer implements AutoCloseable {
     private final Fetcher fetcher;
     private final ArchiveFetcher archiveFetcher;
 
-    private final PeerLog peerLog;
+    private final LogReader logReader;
+    private final FolderGuard guard;
     private final SettleLoop settleLoop;
 
-    private volatile Chain chain = Chain.EMPTY;
+    private volatile StampedChain heard = StampedChain.EMPTY;
+    private StampedChain admitted = StampedChain.EMPTY;
     private List<Settled> unapplied = List.of();
     private boolean planQueued;
 
@@ -104,9 +106,11 @@ final class Importer implements AutoCloseable {
             ChainFile chainFile,
             Relay relay,
             Network network,
+            ObjectStore archive,
             ImportStalls stalls,
             ImportPlan.Limits limits,
-            Consumer<Progress> onProgress) {
+            Consumer<Progress> onProgress,
+ FolderGuard.Restart restart) {
         this.store = store;
         this.chainFile = chainFile;
         this.limits = limits;
@@ -120,11 +124,8 @@ final class Importer implements AutoCloseable {
                 },
                 this::thenPlan,
                 System.nanoTime());
-        peerLog = new PeerLog(
-                network,
-                this::thenPlan,
-                page -> unapplied =
-                        Stream.concat(unapplied.stream(), page.stream()).toList());
+        logReader = new LogReader(network, archive, this::thenPlan, this::pageArrived);
+        guard = new FolderGuard(store, chainFile.stored(), archive, logReader, this::thenPlan, restart);
         settleLoop = new SettleLoop(store, () -> thenPlan(upkeep::wake));
     }
 
@@ -134,8 +135,14 @@ final class Importer implements AutoCloseable {
         settleLoop.start();
     }
 
-    void chainChanged(Chain newest) {
-        chain = newest;
+    /** The first chain with which the folder was found to agree. Until there is one, nothing may use the store. */
+    @Nullable
+    Chain provedBy() {
+        return guard.provedBy();
+    }
+
+    void chainChanged(StampedChain newest) {
+        heard = newest;
         thenPlan(() -> {});
     }
 
@@ -147,7 +154,7 @@ final class Importer implements AutoCloseable {
         List<Peer> replicas = sources.relays().stream()
                 .filter(peer -> !sources.feeds().contains(peer))
                 .toList();
-        thenPlan(() -> peerLog.peers(sources.serving().isEmpty() ? replicas : sources.serving()));
+        thenPlan(() -> logReader.peers(sources.serving().isEmpty() ? replicas : sources.serving()));
     }
 
     void storeDamaged() {
@@ -176,7 +183,26 @@ final class Importer implements AutoCloseable {
 
     private void plan() {
         planQueued = false;
-        Chain planned = chain;
+        StampedChain newest = heard;
+        if (guard.admits(newest.chain())) {
+            // The stored chain says which history the folder is of, so it is never one that the folder may differ from.
+            if (!newest.equals(admitted)) {
+                admitted = newest;
+                chainFile.store(newest);
+            }
+            plan(newest.chain());
+        } else {
+            settleLoop.offer(List.of());
+            onProgress.accept(new Progress(newest.chain(), null, store.settledCount(), 0, 0, guard.trouble()));
+        }
+    }
+
+    private void pageArrived(List<Settled> page) {
+        guard.learn(page);
+        unapplied = guard.provedBy() == null ? List.of() : Stream.concat(unapplied.stream(), page.stream()).toList();
+    }
+
+    private void plan(Chain planned) {
         Inventory inventory = store.inventory();
         StoreContents contents = new StoreContents(
                 inventory.settledCount(),
@@ -186,12 +212,6 @@ final class Importer implements AutoCloseable {
                 chainFile.stored(),
                 inventory.sealedCount());
         ImportPlan plan = ImportPlan.of(planned, contents, limits);
-        if (hasOtherFinalChain(inventory, plan, planned)) {
-            settleLoop.offer(List.of());
-            onProgress.accept(
-                    new Progress(planned, null, contents.applied(), plan.retainedBytes(), 0, OTHER_FINAL_CHAIN));
-            return;
-        }
         unapplied = plan.unapplied();
         if (contents.applied() == 0) {
             nameOrigin(planned);
@@ -206,15 +226,16 @@ final class Importer implements AutoCloseable {
         settleLoop.offer(ready(plan.applicable(), contents.files()));
         boolean readsLog = plan.logGap() && !inventory.recovering() && unapplied.size() < PeerApi.PAGE_ENTRIES;
         if (readsLog) {
-            peerLog.read(contents.applied() + unapplied.size());
+            logReader.readUnsealed(contents.applied() + unapplied.size(), planned);
         }
 
         String trouble = Stream.of(
                         discardTrouble,
                         chainFile.trouble(),
+                        store.archiveTrouble(),
                         fetcher.trouble(),
                         settleLoop.trouble(),
-                        readsLog ? peerLog.trouble() : null)
+                        readsLog ? logReader.trouble() : null)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -243,21 +264,6 @@ final class Importer implements AutoCloseable {
                         .toList(),
                 System.nanoTime());
         store.upkeep().served(served);
-    }
-
-    /** That takes a coordinator that lost tips and went another way without this replica. Settling cannot be undone. */
-    private static boolean hasOtherFinalChain(Inventory inventory, ImportPlan plan, Chain chain) {
-        BlockInfo lastFinal = inventory.lastFinal();
-        Chain.Root root = chain.root();
-        if (lastFinal == null || root == null || inventory.settledCount() > chain.settledCount()) {
-            return false;
-        }
-        Hash expected = plan.unapplied().stream()
-                .filter(entry -> !entry.abandoned())
-                .map(entry -> entry.block().parent())
-                .findFirst()
-                .orElse(plan.logGap() ? lastFinal.hash() : root.hash());
-        return !expected.equals(lastFinal.hash());
     }
 
     /** The first block's parent is the chain's root until something settles, and then the first entry's parent. */

@@ -1,5 +1,7 @@
 package tipfleet.serving.replica;
 
+import java.util.function.BooleanSupplier;
+
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,12 +43,9 @@ final class Membership {
         return shrunk;
     }
 
-    /** The store's background tasks, and one that tells it its duties. */
-    List<Upkeep.Task> tasks(BlockStore store, Runnable onAssigned) {
-        return Stream.concat(
-                        Stream.of(new Upkeep.Task("owners", () -> assign(store, onAssigned))),
-                        store.upkeep().tasks().stream())
-                .toList();
+    /** The task that tells a store its duties, once it is {@code proved}. Until then it seals, merges and evicts nothing. */
+    Upkeep.Task task(BlockStore store, BooleanSupplier proved, Runnable onAssigned) {
+        return new Upkeep.Task("owners", () -> proved.getAsBoolean() ? assign(store, onAssigned) : TaskStep.IDLE);
     }
 
     private TaskStep assign(BlockStore store, Runnable onAssigned) {

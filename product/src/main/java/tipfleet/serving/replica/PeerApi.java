@@ -30,15 +30,20 @@ final class PeerApi {
 
     private PeerApi() {}
 
-    static void addStoreRoutes(ApiServer server, BlockStore store, BooleanSupplier caughtUp) {
+    /** @param proved whether the store is known to be of the fleet's history */
+    static void addStoreRoutes(ApiServer server, BlockStore store, BooleanSupplier proved, BooleanSupplier caughtUp) {
         server.route("GET", "/v1/settled", call -> {
+            requireProved(proved);
             long from = call.parameter("from", Long::parseLong);
             if (from < 0) {
                 throw ApiException.badRequest("from: expected 0 or more");
             }
             call.respondJson(200, store.settled(from, PAGE_ENTRIES));
         });
-        server.route("GET", "/v1/stored/*", call -> describe(call, store, caughtUp.getAsBoolean()));
+        server.route("GET", "/v1/stored/*", call -> {
+requireProved(proved);
+describe(call, store, caughtUp.getAsBoolean());
+});
     }
 
     static void addDrillRoutes(ApiServer server, ImportStalls stalls) {
@@ -53,6 +58,12 @@ final class PeerApi {
     static List<Settled> settled(ApiClient api, Peer peer, long from, Duration timeout)
             throws IOException, InterruptedException {
         return List.of(api.get(api.uri(peer.api(), "/v1/settled?from=" + from), Settled[].class, timeout));
+    }
+
+    private static void requireProved(BooleanSupplier proved) {
+        if (!proved.getAsBoolean()) {
+            throw new ApiException(503, "catching_up", "this replica has yet to compare its folder with the fleet's log");
+        }
     }
 
     /** A block's record is given even if its file is lost or evicted. */

@@ -1,5 +1,13 @@
 package tipfleet.serving.replica;
 
+import java.util.ArrayList;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.storage.history.Findings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.store.StoreRewind;
+import tipfleet.storage.store.Upkeep;
+
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -41,7 +49,7 @@ import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.StoreUsage;
 
 /** One replica: opens its parts, joins them up, and closes them in an order that fails no request. */
-public final class Replica implements AutoCloseable {
+final class Replica implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(1);
 
@@ -52,7 +60,6 @@ public final class Replica implements AutoCloseable {
     private final Membership membership;
     private final BlockStore store;
     private final UpkeepThreads upkeep;
-    private final ChainFile chainFile;
     private final Relay relay;
     private final Importer importer;
     private final Neighbours neighbours;
@@ -62,7 +69,10 @@ public final class Replica implements AutoCloseable {
     private final Standby standby;
     private final ProgressReport report;
 
-    private Replica(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, Resources parts)
+    /** The first chain with which the folder was found to agree. */
+    private volatile @Nullable Chain provedBy;
+
+    private Replica(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, long keptEntries, FolderGuard.Restart restart, Resources parts)
             throws IOException {
         this.settings = settings;
         this.parts = parts;
@@ -70,28 +80,34 @@ public final class Replica implements AutoCloseable {
         network.describeIn(metrics);
         DataDirectory data = parts.add(network.openData(settings.data(), "replica"));
         Metrics.diskFree(metrics, data);
+        if (keptEntries != Long.MAX_VALUE) {
+            StoreRewind.rewind(data.path(), archive, keptEntries);
+        }
         CompletableFuture<Importer> importing = new CompletableFuture<>();
         OwnerSearches peers =
                 parts.add(new OwnerSearches(network, loops.queries().next()));
         membership = new Membership(settings.id(), peers);
         store = parts.add(BlockStore.open(
                 data.path(), settings.store(), archive, peers, () -> importing.thenAccept(Importer::storeDamaged)));
-        upkeep = parts.add(new UpkeepThreads(settings.id(), membership.tasks(store, this::wakeUpkeep)));
+        List<Upkeep.Task> tasks = new ArrayList<>(store.upkeep().tasks());
+        tasks.add(membership.task(store, this::isProved, this::wakeUpkeep));
+        tasks.add(new Upkeep.Task("pages", new LogUploader(store, archive, () -> provedBy)::step));
+        upkeep = parts.add(new UpkeepThreads(settings.id(), tasks));
         HistoryMetrics.register(metrics, store, upkeep, peers);
-        chainFile = parts.add(
+        ChainFile chainFile = parts.add(
                 new ChainFile(data.resolve(ChainFile.NAME), store, () -> importing.thenAccept(Importer::chainStored)));
         report = new ProgressReport(settings.id(), metrics);
 
         ImportStalls stalls = new ImportStalls(settings.drills());
         ApiServer peerApi = parts.add(ApiServer.bindInternal(network, Ports.internal(settings.port())));
-        PeerApi.addStoreRoutes(peerApi, store, report::hasAllHistory);
+        PeerApi.addStoreRoutes(peerApi, store, this::isProved, report::hasAllHistory);
         if (settings.drills() != null) {
             PeerApi.addDrillRoutes(peerApi, stalls);
         }
         relay = parts.add(Relay.start(
                 network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
         importer = parts.add(
-                new Importer(store, upkeep, chainFile, relay, network, stalls, settings.retention(), this::progressed));
+                new Importer(store, upkeep, chainFile, relay, network, archive, stalls, settings.retention(), this::progressed, restart));
 
         EventLoop control = loops.control().next();
         ReplicaAddresses addresses =
@@ -108,7 +124,7 @@ public final class Replica implements AutoCloseable {
                 QueryLimits.DEFAULT.withIdleTimeout(settings.idleTimeout()),
                 network,
                 source,
-                store::search,
+                search -> isProved() ? store.search(search) : new Findings(List.of(), search.top()),
                 loops.queries());
         standby = queries.standby(control);
         Future<?> diskCheck = control.scheduleWithFixedDelay(
@@ -121,12 +137,12 @@ public final class Replica implements AutoCloseable {
         parts.add(CoordinatorLinks.ofReplica(network, control, settings.coordinators(), session::receive));
     }
 
-    /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
-    public static Replica start(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops)
+    /** Returns once the replica listens. Its store keeps no more than {@code keptEntries} of the settled log. */
+    static Replica start(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, long keptEntries, FolderGuard.Restart restart)
             throws IOException {
         Resources parts = new Resources();
         try {
-            return new Replica(settings, network, archive, loops, parts);
+            return new Replica(settings, network, archive, loops, keptEntries, restart, parts);
         } catch (IOException | RuntimeException e) {
             parts.close();
             throw e;
@@ -147,7 +163,15 @@ public final class Replica implements AutoCloseable {
         }
     }
 
+    private boolean isProved() {
+        return provedBy != null;
+    }
+
     private void progressed(Importer.Progress progress) {
+        if (provedBy == null && importer.provedBy() != null) {
+            provedBy = importer.provedBy();
+            wakeUpkeep();
+        }
         if (session.gate().ready()) {
             relay.yieldToQueries();
         }
@@ -184,8 +208,7 @@ public final class Replica implements AutoCloseable {
     private final class Wiring implements SessionHost.Listener {
         @Override
         public void chainChanged(StampedChain copy) {
-            chainFile.store(copy);
-            importer.chainChanged(copy.chain());
+            importer.chainChanged(copy);
         }
 
         @Override

@@ -13,7 +13,7 @@ import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
 /**
- * Deletes runs from the archive once a wider one has been sealed for the whole grace. Replicas read the catalog every few
+ * Deletes runs from the archive once a wider one has been sealed for the whole grace, and all its parts are there. Replicas read the catalog every few
  * seconds, so by then few use them, and one that does finds them missing and reads the newest catalog. Blocks are never deleted.
  * One thread owns it.
  */
@@ -25,6 +25,7 @@ final class ArchiveCollector {
     private static final String PAST_PARTS = "z";
 
     private final ObjectStore archive;
+    private final ArchivedRuns runs;
     private final ArchivedCatalogs catalogs;
     private final HistoryTiming timing;
     private final HistoryCounters counters;
@@ -36,8 +37,9 @@ final class ArchiveCollector {
     private List<SortedRun> lasting = List.of();
     private @Nullable String listedTo;
 
-    ArchiveCollector(ObjectStore archive, ArchivedCatalogs catalogs, HistoryTiming timing, HistoryCounters counters) {
+    ArchiveCollector(ObjectStore archive, ArchivedRuns runs, ArchivedCatalogs catalogs, HistoryTiming timing, HistoryCounters counters) {
         this.archive = archive;
+        this.runs = runs;
         this.catalogs = catalogs;
         this.timing = timing;
         this.counters = counters;
@@ -60,6 +62,9 @@ final class ArchiveCollector {
             return TaskStep.IDLE;
         }
         Catalog present = catalogs.read();
+        if (catalogs.shortfall() != null) {
+            return TaskStep.WORKED;
+        }
         if (!isHeld()) {
             catalogs.collect();
         }
@@ -86,6 +91,14 @@ final class ArchiveCollector {
 
     private void collectPage(String after) throws IOException {
         List<StoredObject> page = archive.list(ArchivedRuns.PREFIX, after, ObjectStore.MAX_PAGE, ArchivedRuns.TIMEOUT);
+        // A catalog may name a run that the archive has lost since. Then the narrow ones are all that is left.
+        for (SortedRun wider : lasting) {
+            if (page.stream().map(ArchiveCollector::run).anyMatch(run -> run != null && wider.isWiderThan(run))
+                    && runs.list(wider).size() < wider.partCount()) {
+                LOG.warn("keeping the runs that {} replaces, since the archive lacks some of its parts", wider);
+                lasting = lasting.stream().filter(other -> !other.equals(wider)).toList();
+            }
+        }
         Parallel.map(page.stream().filter(this::isReplaced).toList(), DELETIONS_AT_ONCE, object -> {
             archive.delete(object.key(), ArchivedRuns.TIMEOUT);
             counters.collectedObjects.increment();

@@ -1,5 +1,9 @@
 package tipfleet.storage.history;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -21,6 +25,9 @@ import tipfleet.storage.run.Catalog;
  * The catalogs in the archive, named so that the one that knows most lists first. Publishing one is what seals its runs
  * and blocks. A replica that has been paused may publish one that lacks a merge whose inputs are gone, so readers join the
  * newest few.
+ *
+ * <p>Each listing is compared with all that was known before it, since an archive may be put back without ever seeming to be away. While
+ * it falls short, nothing is published that would hide the difference.
  */
 public final class ArchivedCatalogs {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedCatalogs.class);
@@ -33,7 +40,10 @@ public final class ArchivedCatalogs {
 
     private final ObjectStore archive;
     private volatile Catalog newest = Catalog.EMPTY;
-    private volatile Set<String> lastRead = Set.of();
+    private volatile Map<String, Catalog> lastRead = Map.of();
+    private volatile boolean hasLooked;
+    private volatile @Nullable Shortfall shortfall;
+    private volatile @Nullable Shortfall owed;
     private volatile @Nullable Long askedNanos;
 
     public ArchivedCatalogs(ObjectStore archive) {
@@ -42,7 +52,7 @@ public final class ArchivedCatalogs {
 
     /** All that the archive's newest catalogs say now. */
     public Catalog read() throws IOException {
-        return read(archive.list(PREFIX, null, KEPT, TIMEOUT), Set.of());
+        return look(Map.of());
     }
 
     /** One catalog in the archive, and how many entries of the settled log it accounts for. */
@@ -52,8 +62,7 @@ public final class ArchivedCatalogs {
     public List<Listed> list() throws IOException {
         return archive.listAll(PREFIX, TIMEOUT).stream()
                 .map(StoredObject::key)
-                .map(key -> new Listed(
-                        key, ~HexFormat.fromHexDigitsToLong(key, PREFIX.length(), PREFIX.length() + 2 * Long.BYTES)))
+                .map(key -> new Listed(key, settledCount(key)))
                 .toList();
     }
 
@@ -71,51 +80,112 @@ public final class ArchivedCatalogs {
         Long asked = askedNanos;
         if (asked == null || nowNanos - asked >= maxAgeNanos) {
             askedNanos = nowNanos;
-            List<StoredObject> listed = archive.list(PREFIX, null, KEPT, TIMEOUT);
-            learn(read(listed, lastRead));
-            lastRead = listed.stream().map(StoredObject::key).collect(Collectors.toSet());
+            learn(look(lastRead));
         }
     }
 
-    /** The archive must have every run and block that it names. */
+    /** False until the archive has been asked once, with or without an answer. */
+    boolean hasLooked() {
+        return hasLooked;
+    }
+
+    /** What the last listing lacked. */
+    @Nullable
+    Shortfall shortfall() {
+        return shortfall;
+    }
+
+    /** A shortfall of which this replica may have the only copies, until it has {@linkplain #paid uploaded} them. */
+    @Nullable
+    Shortfall owed() {
+        return owed;
+    }
+
+    synchronized void paid(Shortfall uploaded) {
+        owed = uploaded.equals(owed) ? null : owed;
+    }
+
+    /** The archive must have every run and block that the catalog adds. */
     void publish(Catalog catalog) throws IOException {
-        Catalog joined = newest().join(catalog);
-        byte[] content = ChecksummedFrames.frame(CODEC.encode(joined));
-        HexFormat hex = HexFormat.of();
-        String key = PREFIX + hex.toHexDigits(~joined.settledCount()) + "-"
-                + hex.toHexDigits(joined.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content));
-        archive.put(key, content, TIMEOUT);
-        learn(joined);
+        learn(look(lastRead));
+        Shortfall present = shortfall;
+        if (present != null) {
+            throw new ArchiveAwayException(present.toString());
+        }
+        put(newest().join(catalog));
+    }
+
+    /** Ends a shortfall that has been made good. */
+    void publishAgain(Shortfall mended) throws IOException {
+        put(mended.known().join(mended.archived()));
+        learn(look(Map.of()));
     }
 
     /** Deletes all but the newest few, once one of those says all that the others do. */
     void collect() throws IOException {
         List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
         if (all.size() > KEPT) {
-            publish(read(all, Set.of()));
+            publish(join(read(all, Map.of()).values()));
             for (StoredObject old : all.subList(KEPT - 1, all.size())) {
                 archive.delete(old.key(), TIMEOUT);
             }
         }
     }
 
-    /** All that these catalogs know, leaving out those that have been read already. */
-    private Catalog read(List<StoredObject> listed, Set<String> alreadyRead) throws IOException {
-        Catalog joined = Catalog.EMPTY;
-        int sound = 0;
+    private void put(Catalog catalog) throws IOException {
+        byte[] content = ChecksummedFrames.frame(CODEC.encode(catalog));
+        HexFormat hex = HexFormat.of();
+        String key = PREFIX + hex.toHexDigits(~catalog.settledCount()) + "-"
+                + hex.toHexDigits(catalog.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content));
+        archive.put(key, content, TIMEOUT);
+        learn(catalog);
+    }
+
+    /** All that the newest catalogs say. If none can be read, it throws, unless that is a shortfall to be mended. */
+    private Catalog look(Map<String, Catalog> alreadyRead) throws IOException {
+        try {
+            Catalog known = newest;
+            List<StoredObject> listed = archive.list(PREFIX, null, KEPT, TIMEOUT);
+            Map<String, Catalog> sound = read(listed, alreadyRead);
+            lastRead = sound;
+            Catalog archived = join(sound.values());
+            note(Shortfall.of(known, archived, listed.isEmpty() ? 0 : settledCount(listed.getFirst().key())));
+            if (sound.isEmpty() && !listed.isEmpty() && known.top() == null) {
+                throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
+            }
+            return archived;
+        } finally {
+            hasLooked = true;
+        }
+    }
+
+    private synchronized void note(@Nullable Shortfall found) {
+        if (found != null && !found.equals(shortfall)) {
+            owed = owed != null && owed.blocksFrom() < found.blocksFrom() ? owed : found;
+        }
+        shortfall = found;
+    }
+
+    /** The sound ones, by key. */
+    private Map<String, Catalog> read(List<StoredObject> listed, Map<String, Catalog> alreadyRead) throws IOException {
+        Map<String, Catalog> sound = new LinkedHashMap<>();
         for (StoredObject object : listed) {
-            Catalog one = alreadyRead.contains(object.key()) ? Catalog.EMPTY : read(object.key());
+            Catalog one = alreadyRead.containsKey(object.key()) ? alreadyRead.get(object.key()) : read(object.key());
             if (one == null) {
                 LOG.warn("{} in the archive is damaged or gone; going on with the others", object.key());
             } else {
-                joined = joined.join(one);
-                sound++;
+                sound.put(object.key(), one);
             }
         }
-        if (sound == 0 && !listed.isEmpty()) {
-            throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
-        }
-        return joined;
+        return sound;
+    }
+
+    private static Catalog join(Collection<Catalog> catalogs) {
+        return catalogs.stream().reduce(Catalog.EMPTY, Catalog::join);
+    }
+
+    private static long settledCount(String key) {
+        return ~HexFormat.fromHexDigitsToLong(key, PREFIX.length(), PREFIX.length() + 2 * Long.BYTES);
     }
 
     private @Nullable Catalog read(String key) throws IOException {

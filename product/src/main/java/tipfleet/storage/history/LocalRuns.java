@@ -185,6 +185,19 @@ final class LocalRuns implements AutoCloseable {
         }
     }
 
+    /** Durably deletes the parts that end above that height. Another history may come to have runs of the same names. */
+    void deleteAbove(long height) throws IOException {
+        List<LocalPart> above = all.values().stream()
+                .filter(held -> held.part().run().last() > height)
+                .toList();
+        for (LocalPart held : above) {
+            delete(held);
+        }
+        if (!above.isEmpty()) {
+            DurableFiles.sync(folder);
+        }
+    }
+
     /** Takes a part out of use at once. It does not block; {@link #deleteDamaged} does the rest. */
     void markDamaged(LocalPart part, IOException cause) {
         Held held = held(part.part().run());

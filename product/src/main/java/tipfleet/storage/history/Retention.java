@@ -41,6 +41,7 @@ final class Retention {
     private final LocalRuns local;
     private final DiskBudget budget;
     private final SealedBlocks blocks;
+    private final ArchivedCatalogs archived;
     private final Supplier<Catalog> catalog;
     private final Supplier<Duties> duties;
     private final HistoryTiming timing;
@@ -55,6 +56,7 @@ final class Retention {
             LocalRuns local,
             DiskBudget budget,
             SealedBlocks blocks,
+            ArchivedCatalogs archived,
             Supplier<Catalog> catalog,
             Supplier<Duties> duties,
             HistoryTiming timing) {
@@ -63,6 +65,7 @@ final class Retention {
         this.local = local;
         this.budget = budget;
         this.blocks = blocks;
+        this.archived = archived;
         this.catalog = catalog;
         this.duties = duties;
     }
@@ -116,7 +119,7 @@ final class Retention {
         return timing.clock().getAsLong() - outgrownUntilNanos < 0;
     }
 
-    /** Evicts until the cache is within its limit. */
+    /** Evicts until the cache is within its limit, but nothing that an archive which was put back may lack. */
     synchronized void trim() throws IOException {
         local.deleteDamaged();
         long limit = budget.cacheLimitBytes();
@@ -128,9 +131,14 @@ final class Retention {
         }
         if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
             return;
+        } else if (!archived.hasLooked() && catalog.get().top() != null) {
+            return;
         }
+        Shortfall owed = archived.owed();
+        long evictableBelow = owed == null ? Long.MAX_VALUE : owed.blocksFrom();
         record Ranked(LocalPart held, int tier) {}
         List<Ranked> worstFirst = local.parts().stream()
+                .filter(held -> owed == null || !owed.concerns(held.part().run()))
                 .map(held -> new Ranked(held, tier(held.part())))
                 // Evicting a block file takes its record, and must work while the archive is away.
                 .filter(each -> each.tier() == SPARE || each.held().part().run().kind() != RunKind.BLOCKS)
@@ -140,7 +148,7 @@ final class Retention {
         boolean blocksGone = false;
         for (Ranked next : worstFirst) {
             if (next.tier() != SPARE && !blocksGone) {
-                blocks.evict(budget.cachedBytes() - limit);
+                blocks.evict(budget.cachedBytes() - limit, evictableBelow);
                 blocksGone = true;
             }
             if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
@@ -152,7 +160,7 @@ final class Retention {
             }
             local.delete(next.held());
         }
-        blocks.evict(budget.cachedBytes() - limit);
+        blocks.evict(budget.cachedBytes() - limit, evictableBelow);
     }
 
     /** Deletes the parts of one kind whose entries this replica has in a wider run, or no longer needs. */

@@ -1,5 +1,7 @@
 package tipfleet.storage.history;
 
+import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +53,7 @@ public final class SharedHistory implements AutoCloseable {
     private final RunMerger merger;
     private final RefillPace refillPace = new RefillPace();
     private final Refiller refiller;
+    private final ShortfallRepair repair;
     private final ArchiveCollector collector;
     private final ArchiveScrubber scrubber;
     private Iterator<LocalPart> unscrubbed = Collections.emptyIterator();
@@ -70,7 +73,7 @@ public final class SharedHistory implements AutoCloseable {
         ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads, host.readTurns());
         catalogs = new ArchivedCatalogs(archive);
         catalogs.learn(catalog.get());
-        retention = new Retention(local, host.budget(), host.sealed(), catalog, this::duties, timing);
+        retention = new Retention(local, host.budget(), host.sealed(), catalogs, catalog, this::duties, timing);
         PartFiles files = new PartFiles(host.staging(), host.budget(), local, archived, retention, counters);
         SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, timing);
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
@@ -84,14 +87,16 @@ public final class SharedHistory implements AutoCloseable {
                 peers,
                 () -> refiller.isUrgent() || sealer.isOverdue(),
                 retention::isOutgrown);
+        PartRebuilder rebuilder = new PartRebuilder(policy, host.sealed(), files, timing);
+        repair = new ShortfallRepair(tools, host.sealed(), rebuilder, counters);
         scrubber = new ArchiveScrubber(
                 tools,
                 host.sealed(),
-                new PartRebuilder(policy, host.sealed(), files, timing),
+                rebuilder,
                 counters,
                 catalog,
                 this::duties);
-        collector = new ArchiveCollector(archive, catalogs, timing, counters);
+        collector = new ArchiveCollector(archive, archived, catalogs, timing, counters);
     }
 
     public void assign(Duties assigned) {
@@ -154,9 +159,22 @@ public final class SharedHistory implements AutoCloseable {
         return duties.areKnown() ? refiller.step(catalog.get(), duties, remote.readArchiveLately()) : TaskStep.IDLE;
     }
 
-    /** Deletes replaced runs from the archive, and checks what stays there. */
+    /** What is wrong with the archive's catalog, for the operator. */
+    public @Nullable String trouble() {
+        Shortfall present = catalogs.shortfall();
+        return present == null ? null : present.toString();
+    }
+
+    /** Makes good what the archive has lost. Otherwise it deletes replaced runs there, and checks what stays. */
     public TaskStep collect() throws IOException {
-        TaskStep step = collector.step(duties);
+        if (!duties.areKnown()) {
+            return TaskStep.IDLE;
+        }
+        if (!catalogs.hasLooked()) {
+            refreshCatalog(true);
+        }
+        TaskStep step = repair.step(catalog.get(), duties);
+        step = step == TaskStep.IDLE ? collector.step(duties) : step;
         return step == TaskStep.IDLE ? scrubber.step() : step;
     }
 
@@ -184,13 +202,9 @@ public final class SharedHistory implements AutoCloseable {
         }
     }
 
-    /** Deletes the parts that were cut from blocks above that height, which nothing vouches for after a skip. */
+    /** Deletes the parts that were cut from blocks above that height, which nothing vouches for after a skip or a rewind. */
     public void dropAbove(long height) throws IOException {
-        for (LocalPart held : List.copyOf(local.parts())) {
-            if (held.part().run().last() > height) {
-                local.delete(held);
-            }
-        }
+        local.deleteAbove(height);
     }
 
     /** Checks one part on this disk, going round them all, and returns its size. */

@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import java.util.stream.LongStream;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -49,11 +51,12 @@ final class BlockCache implements SealedBlocks {
     }
 
     @Override
-    public void evict(long bytes) throws IOException {
+    public void evict(long bytes, long belowHeight) throws IOException {
         synchronized (sealed) {
             SealedState before = sealed.get();
             try {
                 while (!sealed.get().cached().isEmpty()
+&& sealed.get().cached().getFirst().first() < belowHeight
                         && before.cachedBytes() - sealed.get().cachedBytes() < bytes) {
                     BlockInfo oldest = at(sealed.get().cached().getFirst().first());
                     sealed.set(sealed.get().minus(oldest));
@@ -123,6 +126,18 @@ final class BlockCache implements SealedBlocks {
             }
         }
         return blocks;
+    }
+
+    @Override
+    public List<Long> cachedHeights(long from) {
+        return sealed.get().cached().stream()
+                .flatMap(range -> LongStream.rangeClosed(Math.max(from, range.first()), range.last()).boxed())
+                .toList();
+    }
+
+    @Override
+    public boolean isArchived(BlockInfo block) throws IOException {
+        return uploader.isInArchive(block);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import java.util.stream.Stream;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -86,6 +88,8 @@ public final class BlockStore implements AutoCloseable {
                 folder.runs(), folder.staging(), budget, () -> sealedFile.get().catalog(), uploader, cache, readTurns);
         history =
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
+        BlockInfo lastFinal = keeper.window().lastFinal();
+        history.dropAbove(lastFinal == null ? -1 : lastFinal.height());
         sealed = new SealedHistory(
                 history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
         archiver = new Archiver(history, settler, settings.policy(), budget, settings.timing());
@@ -243,6 +247,11 @@ public final class BlockStore implements AutoCloseable {
                 history.damagedParts());
     }
 
+    /** What is wrong with the archive's catalog, for the operator. */
+    public @Nullable String archiveTrouble() {
+        return history.trouble();
+    }
+
     public HistoryCounters counters() {
         return counters;
     }
@@ -300,6 +309,12 @@ public final class BlockStore implements AutoCloseable {
         return from < window.catalog().settledCount()
                 ? List.of()
                 : window.settledFrom(from).stream().limit(limit).toList();
+    }
+
+    /** The entries that can be compared with another log: the last sealed one, if any, and all that follow. */
+    public List<Settled> comparableEntries() {
+        Window window = keeper.window();
+        return Stream.concat(Stream.ofNullable(window.catalog().top()), window.settled().stream()).toList();
     }
 
     /** Does one step of loading the window after a start. Returns false when that is done, or needs a damaged block. */

@@ -40,6 +40,7 @@ final class BlockUploader implements WindowBlocks {
     private final HistoryCounters counters;
     private final Map<BlockInfo, Long> firstSeenNanos = new HashMap<>();
     private final Set<BlockInfo> confirmed = new HashSet<>();
+    private long confirmingSinceNanos;
 
     BlockUploader(
             StoreFolder folder,
@@ -56,6 +57,7 @@ final class BlockUploader implements WindowBlocks {
         this.retired = retired;
         this.timing = timing;
         this.counters = counters;
+        confirmingSinceNanos = timing.clock().getAsLong();
     }
 
     /** Takes the served blocks of the window whose files are here. One thread calls it. */
@@ -64,6 +66,11 @@ final class BlockUploader implements WindowBlocks {
         Set<BlockInfo> present = new HashSet<>(served);
         firstSeenNanos.keySet().retainAll(present);
         confirmed.retainAll(present);
+        // A backup may have taken the archive's place, and on a quiet ledger these blocks are never sealed.
+        if (now - confirmingSinceNanos >= timing.grace().toNanos()) {
+            confirmingSinceNanos = now;
+            confirmed.clear();
+        }
         List<BlockInfo> due = new ArrayList<>();
         for (BlockInfo block : served) {
             long waited = now - firstSeenNanos.computeIfAbsent(block, _ -> now);
@@ -76,7 +83,7 @@ final class BlockUploader implements WindowBlocks {
             }
         }
         confirmed.addAll(Parallel.map(due, CHECKS_AT_ONCE, block -> {
-            if (!archive.has(block, TIMEOUT)) {
+            if (!isInArchive(block)) {
                 replace(block);
             }
             return block;
@@ -89,6 +96,10 @@ final class BlockUploader implements WindowBlocks {
         if (!isSoundInArchive(block)) {
             replace(block);
         }
+    }
+
+    boolean isInArchive(BlockInfo block) throws IOException {
+        return archive.has(block, TIMEOUT);
     }
 
     /** Throws if the archive is away. */

@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import java.util.Objects;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -28,15 +30,14 @@ final class RetiredBlocks {
 
     private final StoreFolder folder;
     private final ArchivedBlocks archive;
-    private final Map<Hash, Long> sizes = new ConcurrentHashMap<>();
+    private final Map<Path, Long> sizes = new ConcurrentHashMap<>();
 
     RetiredBlocks(StoreFolder folder, ArchivedBlocks archive) throws IOException {
         this.folder = folder;
         this.archive = archive;
         for (Path file : StoreFolder.list(folder.kept())) {
-            Hash hash = StoreFolder.hashOf(file);
-            if (hash != null) {
-                sizes.put(hash, DiskBudget.onDisk(Files.size(file)));
+            if (StoreFolder.hashOf(file) != null) {
+                sizes.put(file, DiskBudget.onDisk(Files.size(file)));
             }
         }
     }
@@ -47,30 +48,38 @@ final class RetiredBlocks {
 
     /** Durably gives a stored block's file a second name, so that the first may be deleted. */
     synchronized void keep(Hash block) throws IOException {
-        if (!sizes.containsKey(block) && Files.exists(folder.block(block))) {
-            DurableFiles.createDirectories(folder.kept());
-            Files.deleteIfExists(folder.kept(block));
-            try {
-                Files.createLink(folder.kept(block), folder.block(block));
-            } catch (NoSuchFileException e) {
-                if (Files.exists(folder.block(block))) {
-                    throw e;
+        Path file = folder.block(block);
+        try {
+            Path name = folder.kept(block);
+            // The hash may have been served with other content too, or the file may have been mended.
+            for (int copy = 1; sizes.containsKey(name) && Files.exists(name); copy++) {
+                if (Files.mismatch(name, file) < 0) {
+                    return;
                 }
-                // It has just been evicted, which only happens to a block that the archive has.
-                return;
+                name = folder.kept(block, copy);
             }
-            DurableFiles.sync(folder.kept());
-            sizes.put(block, DiskBudget.onDisk(Files.size(folder.kept(block))));
+            if (Files.exists(file)) {
+                DurableFiles.createDirectories(folder.kept());
+                Files.deleteIfExists(name);
+                Files.createLink(name, file);
+                DurableFiles.sync(folder.kept());
+                sizes.put(name, DiskBudget.onDisk(Files.size(name)));
+            }
+        } catch (NoSuchFileException e) {
+            // If the file is gone it has just been evicted, which only happens to a block that the archive has.
+            if (Files.exists(file)) {
+                throw e;
+            }
         }
     }
 
     /** Hands one file to the archive. Returns false if there is none. */
     boolean archiveOne() throws IOException {
-        Hash hash = sizes.keySet().stream().findAny().orElse(null);
-        if (hash == null) {
+        Path file = sizes.keySet().stream().findAny().orElse(null);
+        if (file == null) {
             return false;
         }
-        Path file = folder.kept(hash);
+        Hash hash = Objects.requireNonNull(StoreFolder.hashOf(file));
         try {
             BlockInfo block =
                     BlockFile.describe(file, hash, ChunkDigests.of(file).root());
@@ -84,7 +93,7 @@ final class RetiredBlocks {
         }
         synchronized (this) {
             Files.deleteIfExists(file);
-            sizes.remove(hash);
+            sizes.remove(file);
         }
         return true;
     }

@@ -91,7 +91,8 @@ final class SettledLog {
         }
     }
 
-    private void rewrite(List<Settled> entries) throws IOException {
+    /** Durably replaces the whole log. */
+    void rewrite(List<Settled> entries) throws IOException {
         sound = false;
         ByteBuffer bytes = ByteBuffer.allocate(entries.size() * SettledRecord.BYTES);
         entries.forEach(entry -> bytes.put(SettledRecord.encode(entry)));

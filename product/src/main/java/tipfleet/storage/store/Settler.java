@@ -109,7 +109,7 @@ final class Settler {
         boolean skips = catalog.settledCount() > window.settledCount();
         if (!skips && !passed.isEmpty() && !passed.getLast().equals(catalog.top())) {
             throw new IOException("the archive has sealed " + catalog.top() + ", and this replica has settled "
-                    + passed.getLast() + "; keep its data folder for `tipfleet export`, and start it on an empty one");
+                    + passed.getLast() + "; the archive has a catalog of another history");
         }
         synchronized (sealed) {
             List<BlockInfo> cached = skips ? List.of() : new Segment(passed).finalBlocks();

@@ -70,6 +70,10 @@ record StoreFolder(Path root) {
         return kept().resolve(hash + ".block");
     }
 
+    Path kept(Hash hash, int copy) {
+        return kept().resolve(hash + "." + copy + ".block");
+    }
+
     Path log() {
         return root.resolve("settled.log");
     }
@@ -93,7 +97,7 @@ record StoreFolder(Path root) {
     /** The block that a file's name stands for, if any. */
     static @Nullable Hash hashOf(Path file) {
         String name = file.getFileName().toString();
-        return name.matches("0x[0-9a-f]{64}\\.block") ? Hash.parse(name.substring(0, name.indexOf('.'))) : null;
+        return name.matches("0x[0-9a-f]{64}(\\.[0-9]+)?\\.block") ? Hash.parse(name.substring(0, name.indexOf('.'))) : null;
     }
 
     static List<Path> list(Path folder) throws IOException {

@@ -1,5 +1,12 @@
 package tipfleet.serving.replica;
 
+import tipfleet.storage.archive.Archive;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
+import tipfleet.storage.history.TaskStep;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -40,6 +47,9 @@ class DroppedBlockTest {
     private final RandomBlocks names = new RandomBlocks(1, 8, 100);
     private final Block first = names.block(10, Stores.ORIGIN, 5);
 
+    private final Archive archive = Archives.inMemory();
+    private final List<Long> restarts = new CopyOnWriteArrayList<>();
+
     @TempDir
     Path data;
 
@@ -70,7 +80,7 @@ class DroppedBlockTest {
         chain.serve(served);
         AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
 
-        startImporter(progress).chainChanged(chain.get());
+        startImporter(progress).chainChanged(new StampedChain(1, chain.get()));
         await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().damagedBlocks() == 1);
 
         assertThat(store.inventory().damaged()).containsExactly(served);
@@ -79,17 +89,18 @@ class DroppedBlockTest {
     }
 
     @Test
-    void aReplicaThatSettledABlockWhichTheFleetHasLostStepsOutAndKeepsItsFiles() throws IOException {
+    void aReplicaThatSettledABlockWhichTheFleetHasLostStartsAgainWithoutItAndKeepsItsFiles() throws IOException {
         Stores.addAndSettle(store, first, false);
         GrowingChain anotherWay = new GrowingChain(1);
         anotherWay.offer(dropped);
         anotherWay.serve(anotherWay.add(dropped, 2));
         AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
 
-        startImporter(progress).chainChanged(anotherWay.get());
+        startImporter(progress).chainChanged(new StampedChain(1, anotherWay.get()));
         await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().trouble() != null);
 
         assertThat(progress.get().trouble()).contains("history that the coordinator has lost");
+        assertThat(restarts).containsExactly(0L);
         assertThat(progress.get().holdings()).isNull();
         assertThat(store.path(served.hash())).exists();
     }
@@ -103,7 +114,7 @@ class DroppedBlockTest {
         chain.serve(served);
         AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
 
-        startImporter(progress).chainChanged(chain.get());
+        startImporter(progress).chainChanged(new StampedChain(1, chain.get()));
         await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().chain().tip() != null);
 
         assertThat(progress.get().holdings().holdsTip(chain.get().tipOrder())).isFalse();
@@ -123,7 +134,7 @@ class DroppedBlockTest {
         AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
 
         // Not started, so its merger replays nothing.
-        importer(progress).chainChanged(chain.get());
+        importer(progress).chainChanged(new StampedChain(1, chain.get()));
         await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().chain().tip() != null);
 
         assertThat(progress.get().holdings()).isNull();
@@ -133,7 +144,7 @@ class DroppedBlockTest {
     void aReplicaThatIsCatchingUpVouchesOnlyForSettledBlocks() throws Exception {
         Stores.addAndSettle(store, first, false);
         ApiServer server = open.add(ApiServer.bind(network, 0));
-        PeerApi.addStoreRoutes(server, store, () -> false);
+        PeerApi.addStoreRoutes(server, store, () -> true, () -> false);
         server.start();
 
         assertThat(ask(server, served)).isEqualTo(served);
@@ -141,6 +152,47 @@ class DroppedBlockTest {
                 .isInstanceOfSatisfying(
                         ApiException.class,
                         refusal -> assertThat(refusal.code()).isEqualTo("catching_up"));
+    }
+
+    @Test
+    void aReplicaThatIsNotProvedGivesPeersNothingOfItsLog() throws Exception {
+        Stores.addAndSettle(store, first, false);
+        ApiServer server = open.add(ApiServer.bind(network, 0));
+        PeerApi.addStoreRoutes(server, store, () -> false, () -> false);
+        server.start();
+
+        assertThatThrownBy(() -> ask(server, served)).isInstanceOf(ApiException.class);
+        try (ApiClient api = network.apiClient()) {
+            Peer peer = new Peer("replica", server.endpoint(), server.endpoint());
+            assertThatThrownBy(() -> PeerApi.settled(api, peer, 0, Duration.ofMinutes(1))).isInstanceOf(ApiException.class);
+        }
+    }
+
+    @Test
+    void aReplicaWithNoPeerProvesItsFolderByThePagesThatAnotherHasUploaded() throws IOException {
+        GrowingChain chain = new GrowingChain(1);
+        Block block = first;
+        for (int i = 0; i < 140; i++, block = names.child(block, 0)) {
+            BlockInfo info = Stores.add(store, block);
+            chain.offer(info);
+            chain.serve(info);
+            if (i > 0) {
+                store.settle(chain.get().recentSettled().getLast());
+            }
+        }
+        LogUploader uploader = new LogUploader(store, archive, chain::get);
+        assertThat(uploader.step()).isEqualTo(TaskStep.WORKED);
+        assertThat(uploader.step()).isEqualTo(TaskStep.IDLE);
+        AtomicReference<Importer.Progress> progress = new AtomicReference<>(Importer.Progress.NONE);
+        Importer importer = startImporter(progress);
+
+        importer.chainChanged(new StampedChain(1, chain.get()));
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().chain().tip() != null);
+        assertThat(progress.get().holdings()).isNull();
+        importer.sourcesChanged(Sources.NONE);
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> progress.get().holdings() != null);
+        assertThat(restarts).isEmpty();
     }
 
     private BlockInfo ask(ApiServer server, BlockInfo block) throws IOException, InterruptedException {
@@ -168,8 +220,9 @@ class DroppedBlockTest {
                 chainFile,
                 relay,
                 network,
+                archive,
                 new ImportStalls(null),
                 ImportPlan.Limits.DEFAULT,
-                progress::set));
+                progress::set, restarts::add));
     }
 }

@@ -195,8 +195,10 @@ class StoreDamageTest {
 
     @Test
     void aStoreThatLostItsCatalogStartsFromTheArchiveAndCountsEveryFile() throws IOException {
-        long used = store.usage().usedBytes();
+        // Nothing says any more which history its parts are of, so they go.
+        long used = store.usage().usedBytes() - store.usage().runBytes();
         restartAfter(() -> Files.delete(folder.sealed()));
+        assertThat(folder.runs()).isEmptyDirectory();
         assertThat(store.usage().usedBytes()).isEqualTo(used);
 
         healFromPeer();

@@ -1,0 +1,30 @@
+# A replica's folder was believed until proved wrong, so it served and sealed a history that the fleet had lost
+
+Found seven times, by models that tested the coordinator, history and backups. Each began with a restore, or a recovery that lacked a tip.
+
+| Name of the find | How it showed |
+| --- | --- |
+| core-lost-history-served, history-other-branch-runs-served, backup-old-folder-serves-lost-branch | A folder with sealed blocks of the lost branch served them under the new tip, gave them to peers, and merged them into the archive. |
+| suspects-corrected-content-not-served | A block was posted again with other content under its hash. An old folder served the old content. |
+| backup-old-folder-seals-absent-runs | A folder that was ahead published its catalog, whose runs the archive lacked. |
+| core-replicas-ahead-never-serve | Replicas that had settled one block more than the new generation never held a tip again. |
+| suspects-wiped-replica-copies-lost-log | An empty replica copied the lost branch's log from a peer. |
+
+**Cause.** The only guard compared one hash with the next entry's parent, and passed whenever that entry was forgotten or the folder was ahead. It
+stopped nothing but imports.
+
+**Fix.** `FolderProof` and `FolderGuard`, as [the manual](../docs/storage.md#a-folder-of-another-history) describes. Histories part only where a generation
+begins, so a chain lists those places, much as Kafka's logs list their leaders' epochs. That bounds what must be compared, and the usual restart needs no archive.
+No command's outcome depends on the list, so nodes of 0.5.0 may drop it.
+
+A replica whose folder differs starts again within its process. Searches, headers and answers are cached in several places, and only a new start is sure to clear
+them all. It also means that "proved" never has to be taken back.
+
+**Rejected.** Comparing only the last entry misses corrected content. A running digest of the log has no start in a fleet of 0.5.0, and old nodes would drop it
+midway. Resetting every folder that had missed a founding would send most of a fleet to the archive after a power cut.
+
+**Cost.** A replica that was away for over 64 blocks waits for a proved peer or the archive. A folder that has sealed anything beyond a restore's seed starts cold, even if the same
+blocks were posted again. A founding by 0.5.0 leaves no lineage, and corrected content below the last sealed entry is then not seen.
+
+**Tests.** `FolderProofTest`, `DroppedBlockTest`, `PutBackTest.aRewoundStoreForgetsItsLostHistoryAndGivesEveryBlockToTheArchive`, and
+`BackupsIT.aLostHistoryIsNotAdoptedHoweverFarItHadGone`, where such replicas must now serve again.

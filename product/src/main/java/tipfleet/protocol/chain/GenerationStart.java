@@ -1,0 +1,61 @@
+package tipfleet.protocol.chain;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import tipfleet.protocol.Terms;
+
+/**
+ * Where one generation took a chain over from another. What the earlier one settled after that is lost, and the later may have
+ * settled other blocks, or other content under the same hashes, in its place.
+ *
+ * <pre>
+ *   generation 1   0 - 1 - 2 - 3 - 4 - 5
+ *                               \
+ *   generation 7                 4'- 5'- 6'       parent 1, generation 7, settledCount 4
+ * </pre>
+ */
+public record GenerationStart(int parent, int generation, long settledCount) {
+    /** A chain remembers this many. */
+    static final int MOST_REMEMBERED = 64;
+
+    /** The lineage of a chain, once that generation has taken it over. */
+    static List<GenerationStart> after(Chain seed, int generation) {
+        List<GenerationStart> lineage = new ArrayList<>(seed.lineage());
+        lineage.add(new GenerationStart(Terms.generation(seed.version()), generation, seed.settledCount()));
+        return lineage.subList(Math.max(0, lineage.size() - MOST_REMEMBERED), lineage.size());
+    }
+
+    /**
+     * How many settled entries two chains must have in common, as far as both go. It is unknown if no generation is named by both:
+     * release 0.5.0 kept no lineage. If one of them has outgrown its memory, they count as having nothing in common.
+     */
+    public static OptionalLong sharedEntries(Chain one, Chain other) {
+        if (one.version() == 0 || other.version() == 0) {
+            return OptionalLong.empty();
+        }
+        Map<Integer, Long> others = inherited(other);
+        for (Map.Entry<Integer, Long> own : inherited(one).entrySet()) {
+            Long theirs = others.get(own.getKey());
+            if (theirs != null) {
+                return OptionalLong.of(Math.min(own.getValue(), theirs));
+            }
+        }
+        boolean outgrown = Math.max(one.lineage().size(), other.lineage().size()) == MOST_REMEMBERED;
+        return outgrown ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+
+    /** How much of each generation's log the chain has, newest generation first. */
+    private static Map<Integer, Long> inherited(Chain chain) {
+        Map<Integer, Long> counts = new LinkedHashMap<>();
+        long count = Long.MAX_VALUE;
+        counts.put(Terms.generation(chain.version()), count);
+        for (GenerationStart start : chain.lineage().reversed()) {
+            count = Math.min(count, start.settledCount());
+            counts.put(start.parent(), count);
+        }
+        return counts;
+    }
+}

@@ -1,0 +1,129 @@
+package tipfleet.serving.replica;
+
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
+import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.run.Catalog;
+import tipfleet.protocol.chain.Chain;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import tipfleet.protocol.replica.FolderProof;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.protocol.chain.Settled;
+
+/**
+ * Keeps a store out of use until a {@link FolderProof} holds. A replica whose folder is not the fleet's starts again on what is
+ * sound of it, and so does one whose coordinator loses entries while it runs: only a new start clears all that it has read. The
+ * importer's thread owns it.
+ */
+final class FolderGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(FolderGuard.class);
+    private static final String LOST = "its settled blocks are of a history that the coordinator has lost";
+
+    private final ObjectStore archive;
+    private final LogReader log;
+    private final Restart restart;
+    private final BackgroundRead<Catalog> rebuildable;
+    private final boolean hasSealed;
+    private @Nullable FolderProof proof;
+    private Chain last = Chain.EMPTY;
+    private boolean restarting;
+    private @Nullable String trouble;
+
+    private @Nullable Chain provedBy;
+
+    /** Starts the replica again, on no more than so many settled entries. It must not block. */
+    @FunctionalInterface
+    interface Restart {
+        void keeping(long settledCount);
+    }
+
+    FolderGuard(BlockStore store, Chain own, ObjectStore archive, LogReader log, Executor importer, Restart restart) {
+        this.archive = archive;
+        this.log = log;
+        this.restart = restart;
+        long sealed = store.inventory().sealedCount();
+        hasSealed = sealed > 0;
+        proof = new FolderProof(own, sealed, store.comparableEntries());
+        rebuildable = new BackgroundRead<>(importer, Duration.ofSeconds(1), _ -> restart(0, LOST));
+    }
+
+    @Nullable
+    Chain provedBy() {
+        return provedBy;
+    }
+
+    /** Why the last chain was not admitted, unless that will pass by itself in a moment. */
+    @Nullable
+    String trouble() {
+        return trouble;
+    }
+
+    void learn(List<Settled> page) {
+        if (proof != null) {
+            proof.learn(page);
+        }
+    }
+
+    /** Whether the store may be used with this chain. */
+    boolean admits(Chain granted) {
+        if (restarting || granted.version() == 0) {
+            return false;
+        }
+        if (!FolderProof.continues(granted, last)) {
+            restart(Long.MAX_VALUE, "the coordinator may have lost blocks that it had settled");
+            return false;
+        }
+        last = granted;
+        if (proof != null) {
+            judge(proof, granted);
+        }
+        return proof == null;
+    }
+
+    private void judge(FolderProof pending, Chain granted) {
+        switch (pending.judge(granted)) {
+            case FolderProof.Proved _ -> {
+                proof = null;
+                provedBy = granted;
+            }
+            case FolderProof.Needs(long sequence) -> {
+                log.read(sequence, granted);
+                trouble = log.trouble() == null ? null : "cannot tell whether its folder is of this history: " + log.trouble();
+            }
+            case FolderProof.Differs(long soundCount) when soundCount == 0 && hasSealed -> {
+                rebuildable.start(() -> catalogToStartFrom(granted));
+                trouble = rebuildable.trouble() == null
+                        ? LOST
+                        : LOST + ", and it keeps them until the archive can replace them: " + rebuildable.trouble();
+            }
+            case FolderProof.Differs(long soundCount) -> restart(soundCount, LOST);
+        }
+    }
+
+    /** Throws unless the archive's catalog is of the chain's history, and the log goes on from it without a gap. */
+    private Catalog catalogToStartFrom(Chain chain) throws IOException {
+        Catalog catalog = new ArchivedCatalogs(archive).read();
+        ArchivedLog entries = new ArchivedLog(archive, chain);
+        Settled top = catalog.top();
+        if (top != null && !entries.from(top.sequence()).contains(top)) {
+            throw new IOException("the archive has sealed block " + top.block() + ", which the coordinator has not settled");
+        }
+        entries.forEach(catalog.settledCount(), chain.settledCount(), _ -> {});
+        return catalog;
+    }
+
+    private void restart(long soundCount, String reason) {
+        if (!restarting) {
+            LOG.error("this replica is starting again, because {}. Every block is kept for `tipfleet export`", reason);
+            restarting = true;
+            trouble = reason;
+            restart.keeping(soundCount);
+        }
+    }
+}

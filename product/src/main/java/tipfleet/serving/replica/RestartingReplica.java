@@ -1,0 +1,61 @@
+package tipfleet.serving.replica;
+
+import tipfleet.storage.archive.Archive;
+import java.io.IOException;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.runtime.net.Network;
+import org.jspecify.annotations.Nullable;
+import java.io.UncheckedIOException;
+
+/** A replica that starts again within its process whenever its {@link FolderGuard} asks, since nothing else may restart it. */
+public final class RestartingReplica implements AutoCloseable {
+    private final ReplicaSettings settings;
+    private final Network network;
+    private final Archive archive;
+    private final ReplicaLoops loops;
+    private @Nullable Replica running;
+
+    private RestartingReplica(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops) {
+        this.settings = settings;
+        this.network = network;
+        this.archive = archive;
+        this.loops = loops;
+    }
+
+    /** Returns once the replica listens. It answers queries when it has caught up. The caller closes the loops last. */
+    public static RestartingReplica start(
+            ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops) throws IOException {
+        RestartingReplica replica = new RestartingReplica(settings, network, archive, loops);
+        replica.open(Long.MAX_VALUE);
+        return replica;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (running != null) {
+            running.close();
+            running = null;
+        }
+    }
+
+    private synchronized void open(long keptEntries) throws IOException {
+        running = Replica.start(
+                settings,
+                network,
+                archive,
+                loops,
+                keptEntries,
+                kept -> Thread.ofPlatform().name("restart").start(Lifecycle.orCrash(() -> restart(kept))));
+    }
+
+    private synchronized void restart(long keptEntries) {
+        if (running != null) {
+            close();
+            try {
+                open(keptEntries);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.archive.Archives;
+import org.junit.jupiter.api.BeforeEach;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.run.Catalog;
+import java.nio.file.Files;
+import tipfleet.runtime.os.Folders;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import tipfleet.storage.run.RunKind;
+import java.util.Set;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.run.SortedRun;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+
+/** The archive is lost and a backup takes its place, or its catalog is damaged, while the replicas keep their folders. */
+class PutBackTest {
+    private static final long ROOMY = 1L << 32;
+    private static final String ID = "replica-0";
+
+    @TempDir
+    Path folder;
+
+    private StoreFleet fleet;
+    private final Map<String, byte[]> backup = new HashMap<>();
+
+    @BeforeEach
+    void backUpAndGoOn() throws IOException {
+        fleet = new StoreFleet(folder, 3, 2, ROOMY);
+        fleet.grow(14);
+        fleet.rest();
+        for (String key : fleet.bucket.keys()) {
+            backup.put(key, fleet.bucket.get(key, Archives.TIMEOUT).orElseThrow());
+        }
+        fleet.grow(20);
+        fleet.rest();
+    }
+
+    @AfterEach
+    void close() {
+        fleet.close();
+    }
+
+    @Test
+    void theReplicasUploadTheDifferenceEvenIfTheySealMoreFirst() throws IOException {
+        putBack();
+        fleet.skippedTasks.add("collect");
+        fleet.grow(6);
+        assertThat(fleet.stores.get(ID).archiveTrouble()).contains("behind");
+        fleet.skippedTasks.clear();
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).archiveTrouble()).isNull();
+        assertTheArchiveAloneGivesEveryAnswer();
+    }
+
+    @Test
+    void nothingThatTheArchiveLacksIsEvictedAfterAStartWithLessRoom() throws IOException {
+        putBack();
+        Block onlyHere = fleet.chain.get(25);
+        fleet.stop(ID);
+        StoreSettings cramped = Stores.TINY.withDisk(1, 0);
+
+        try (BlockStore store = Stores.open(fleet.data(ID), cramped, fleet.archive, () -> {})) {
+            store.evict();
+            Stores.work(store, Set.of("collect"));
+            store.evict();
+            assertThat(store.path(onlyHere.hash())).exists();
+            assertThat(store.path(fleet.chain.getFirst().hash())).doesNotExist();
+
+            Stores.work(store);
+            store.evict();
+            assertThat(store.path(onlyHere.hash())).doesNotExist();
+        }
+        assertThat(BlockExport.from(null, fleet.archive).block(onlyHere.hash())).isEqualTo(onlyHere);
+    }
+
+    @Test
+    void aBlockThatNobodyHasIsReportedAndSealingGoesOn() throws IOException {
+        putBack();
+        for (String id : fleet.stores.keySet()) {
+            Files.delete(fleet.stores.get(id).path(fleet.chain.get(25).hash()));
+        }
+        fleet.skippedTasks.add("refill");
+        fleet.rest();
+        fleet.grow(6);
+        fleet.rest();
+
+        assertThat(fleet.stores.values().stream().mapToLong(store -> store.counters().archiveLost.sum()).sum()).isPositive();
+        assertThat(new ArchivedCatalogs(fleet.archive).read().topHeight()).isGreaterThan(fleet.chain.get(33).height());
+    }
+
+    @Test
+    void theBackupsRunsStayWhileTheirReplacementLacksAPart() throws IOException {
+        SortedRun wide = new ArchivedCatalogs(fleet.archive).read().runs(RunKind.BLOCKS).getFirst().run();
+        List<String> narrow = backup.keySet().stream().filter(key -> key.contains("/BLOCKS-")).toList();
+        for (String key : narrow) {
+            fleet.bucket.put(key, backup.get(key), Archives.TIMEOUT);
+        }
+        for (String id : List.copyOf(fleet.stores.keySet())) {
+            fleet.stop(id);
+            Folders.delete(StoreFolder.in(fleet.data(id)).runs());
+        }
+        for (String key : fleet.bucket.keys()) {
+            if (key.contains(wide.name())) {
+                fleet.bucket.delete(key, Archives.TIMEOUT);
+            }
+        }
+        fleet.skippedTasks.addAll(List.of("refill", "merge"));
+        fleet.start(ID);
+
+        fleet.rest();
+
+        assertThat(narrow).isNotEmpty().noneMatch(key -> key.contains(wide.name()));
+        assertThat(fleet.bucket.keys()).containsAll(narrow);
+    }
+
+    @Test
+    void damagedCatalogsArePublishedAgain() throws IOException {
+        Catalog sound = new ArchivedCatalogs(fleet.archive).read();
+        fleet.bucket.keys().stream().filter(key -> key.startsWith("catalogs/")).forEach(fleet.bucket::flipBit);
+
+        fleet.rest();
+
+        assertThat(new ArchivedCatalogs(fleet.archive).read()).isEqualTo(sound);
+    }
+
+    @Test
+    void aRewoundStoreForgetsItsLostHistoryAndGivesEveryBlockToTheArchive() throws IOException {
+        fleet.stop(ID);
+        fleet.stop("replica-1");
+        putBack();
+
+        StoreRewind.rewind(fleet.data(ID), fleet.archive, 0);
+
+        try (BlockStore store = Stores.open(fleet.data(ID), Stores.TINY, fleet.archive, () -> {})) {
+            assertThat(store.settledCount()).isZero();
+            assertThat(store.usage().runBytes()).isZero();
+            for (BlockInfo unwanted : store.inventory().unsettled()) {
+                store.discard(unwanted.hash());
+            }
+            Stores.work(store);
+        }
+        for (Settled entry : fleet.log.stream().filter(each -> !each.abandoned()).toList()) {
+            assertThat(new ArchivedBlocks(fleet.archive).has(entry.block(), Archives.TIMEOUT)).isTrue();
+        }
+    }
+
+    private void putBack() throws IOException {
+        fleet.bucket.wipe();
+        for (Map.Entry<String, byte[]> object : backup.entrySet()) {
+            fleet.bucket.put(object.getKey(), object.getValue(), Archives.TIMEOUT);
+        }
+    }
+
+    private void assertTheArchiveAloneGivesEveryAnswer() throws IOException {
+        fleet.stop("replica-1");
+        fleet.wipe(ID);
+        fleet.rest();
+        assertThat(fleet.refusals(ID)).isZero();
+        assertThat(BlockExport.from(null, fleet.archive).chain(fleet.chain.get(33).hash())).hasSize(34);
+    }
+}
