@@ -1,11 +1,25 @@
 package tipfleet.protocol.message;
 
+import tipfleet.protocol.ledger.Hash;
+import java.util.List;
+import java.util.Objects;
+
 /**
- * What a replica or a feed tells the operator of itself. Only the room for staged blocks depends on it.
+ * What a replica or a feed tells the operator of itself. Only the room for staged blocks, and the list of missing ones, depend on it.
  *
  * @param diskBudgetBytes 0 if it has none
  * @param unarchivedBlocks served blocks that it must keep until the archive has them
  * @param archiveReads since it started
+ * @param lostBlocks served blocks that it needs, and that neither its peers nor the archive have
  */
 public record NodeReport(
-        String version, long diskBytes, long diskBudgetBytes, long unarchivedBlocks, long archiveReads) {}
+        String version, long diskBytes, long diskBudgetBytes, long unarchivedBlocks, long archiveReads, List<Hash> lostBlocks) {
+    /** The JSON of release 0.5.0 has no such list. */
+    public NodeReport {
+        lostBlocks = Objects.requireNonNullElse(lostBlocks, List.of());
+    }
+
+    public NodeReport(String version, long diskBytes, long diskBudgetBytes, long unarchivedBlocks, long archiveReads) {
+        this(version, diskBytes, diskBudgetBytes, unarchivedBlocks, archiveReads, List.of());
+    }
+}

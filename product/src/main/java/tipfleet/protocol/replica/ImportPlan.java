@@ -59,6 +59,11 @@ public record ImportPlan(
                 throw new IllegalArgumentException("the retention limits must be positive");
             }
         }
+
+        /** These limits, on a disk that has only so much room. */
+        public Limits within(long roomBytes) {
+            return new Limits(blocksAhead, Math.clamp(roomBytes, 1, retainedBytes));
+        }
     }
 
     /** Imports stop when this many settled blocks wait to be applied, however small they are. */
@@ -69,10 +74,13 @@ public record ImportPlan(
         boolean logGap = contents.applied() + unapplied.size() < chain.settledCount();
         Selection wanted = new Selection(contents.files(), limits.retainedBytes());
 
-        boolean caughtUp = selectSettled(unapplied, wanted, limits) && !logGap;
+        Set<BlockInfo> released = new HashSet<>(contents.released());
+        released.retainAll(abandoned(chain, unapplied));
+        List<Settled> needed = unapplied.stream().filter(entry -> !released.contains(entry.block())).toList();
+        boolean caughtUp = selectSettled(needed, wanted, limits) && !logGap;
         // Applying needs nothing from the ledger, so waiting for a backlog cannot deadlock.
         boolean backlogged = wanted.bytes > limits.retainedBytes() / 2 && unapplied.size() > limits.blocksAhead();
-        selectTree(chain, wanted, limits, caughtUp && !backlogged && unapplied.size() < MAX_BACKLOG);
+        selectTree(chain, released, wanted, limits, caughtUp && !backlogged && unapplied.size() < MAX_BACKLOG);
         if (!caughtUp && !logGap && unapplied.size() < MAX_BACKLOG) {
             selectPushed(chain, wanted, limits);
         }
@@ -81,6 +89,7 @@ public record ImportPlan(
         fetch.removeAll(contents.files());
         fetch.addAll(contents.owed());
         Set<BlockInfo> onceServed = contents.remembered().served();
+        onceServed.removeAll(released);
         // Behind a gap, or before the chain has been heard, a file that looks like nobody's may have been served.
         List<BlockInfo> discard = logGap || chain.version() == 0 || contents.applied() > chain.settledCount()
                 ? List.of()
@@ -91,13 +100,23 @@ public record ImportPlan(
         Set<BlockInfo> kept = new HashSet<>(contents.files());
         discard.forEach(kept::remove);
         boolean complete = contents.owed().isEmpty()
-                && unapplied.stream().allMatch(entry -> kept.contains(entry.block()))
-                && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()));
+                && needed.stream().allMatch(entry -> kept.contains(entry.block()))
+                && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()) || released.contains(entry.block()));
         Holdings holdings = caughtUp ? holdings(chain, contents, kept, complete) : null;
         List<Settled> applicable = unapplied.stream()
                 .filter(entry -> entry.sequence() < contents.remembered().settledCount())
                 .toList();
         return new ImportPlan(unapplied, applicable, logGap, fetch, discard, holdings, size(kept));
+    }
+
+    /** The abandoned tips that a store has not settled, oldest first. The ledger has not returned to any of them. */
+    public static Set<BlockInfo> abandoned(Chain chain, List<Settled> unapplied) {
+        Set<BlockInfo> blocks = new LinkedHashSet<>();
+        unapplied.stream().filter(Settled::abandoned).forEach(entry -> blocks.add(entry.block()));
+        chain.blocks().stream().filter(Registered::served).forEach(entry -> blocks.add(entry.block()));
+        chain.tipBranch().forEach(entry -> blocks.remove(entry.block()));
+        chain.headBranch().forEach(entry -> blocks.remove(entry.block()));
+        return blocks;
     }
 
     private static List<Settled> contiguous(long from, List<Settled> known, List<Settled> recent) {
@@ -129,12 +148,13 @@ public record ImportPlan(
         return missing == 0;
     }
 
-    private static void selectTree(Chain chain, Selection wanted, Limits limits, boolean mayFetch) {
+    private static void selectTree(Chain chain, Set<BlockInfo> released, Selection wanted, Limits limits, boolean mayFetch) {
         List<Registered> headBranch = chain.headBranch();
         // Whatever has been reported as held on the head's branch stays.
         headBranch.forEach(entry -> wanted.keepIfStored(entry.block()));
         List<Registered> served =
-                chain.blocks().stream().filter(Registered::served).toList();
+                new ArrayList<>(chain.blocks().stream().filter(Registered::served).toList());
+        served.removeIf(entry -> released.contains(entry.block()));
         served.forEach(entry -> wanted.keepIfStored(entry.block()));
         if (mayFetch) {
             chain.tipBranch().forEach(entry -> wanted.add(entry.block()));
@@ -159,7 +179,7 @@ public record ImportPlan(
         }
         // The ledger may return to an abandoned branch, so its blocks stay while there is room.
         for (Registered entry : chain.blocks().reversed()) {
-            if (wanted.fits(entry.block())) {
+            if (wanted.fits(entry.block()) && !released.contains(entry.block())) {
                 wanted.keepIfStored(entry.block());
             }
         }

@@ -16,6 +16,7 @@ import tipfleet.protocol.chain.Settled;
  * @param owed abandoned blocks whose entries were applied without their files, because no live peer had them
  * @param remembered the chain that is on its disk
  * @param sealed how many of the applied entries the archive has
+ * @param released abandoned tips that the archive has, and that need not be here while they stay abandoned
  */
 public record StoreContents(
         long applied,
@@ -23,10 +24,11 @@ public record StoreContents(
         Set<BlockInfo> files,
         List<BlockInfo> owed,
         Chain remembered,
-        long sealed) {
+        long sealed,
+ Set<BlockInfo> released) {
     /** For a store that stands in for the archive too. */
     public StoreContents(
             long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed, Chain remembered) {
-        this(applied, unapplied, files, owed, remembered, applied);
+        this(applied, unapplied, files, owed, remembered, applied, Set.of());
     }
 }

@@ -1,5 +1,10 @@
 package tipfleet.serving.replica;
 
+import tipfleet.storage.store.BlockAbsentException;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+import java.util.SequencedSet;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,10 +31,17 @@ final class ArchiveFetcher implements AutoCloseable {
     /** That a new block has been pushed says nothing of whether peers have one that is further below it than this. */
     private static final int NEAR_HEIGHTS = 16;
 
+    /** So many are asked of the publisher at a time. */
+    private static final int MOST_LOST = 32;
+
     /** Stores the archive's copy of a block. */
     interface Source {
         void add(BlockInfo block) throws IOException, InterruptedException;
     }
+
+    private enum Outcome {
+ ADDED, ABSENT, FAILED
+}
 
     private final Source archive;
     private final Executor importer;
@@ -37,6 +49,7 @@ final class ArchiveFetcher implements AutoCloseable {
             Executors.newCachedThreadPool(LowPriority.threads("unarchive", Priorities.IMPORT_NICE));
     private final Map<BlockInfo, Long> waitingSinceNanos = new HashMap<>();
     private final Set<BlockInfo> running = new HashSet<>();
+    private final SequencedSet<BlockInfo> lost = new LinkedHashSet<>();
     private long suppliedNanos;
     private boolean archiveSupplies;
 
@@ -50,6 +63,7 @@ final class ArchiveFetcher implements AutoCloseable {
     /** Takes the served blocks that are missing, in order of urgency. */
     void want(List<BlockInfo> wanted, long now) {
         Set<BlockInfo> missing = new HashSet<>(wanted);
+        lost.retainAll(missing);
         List<BlockInfo> supplied = waitingSinceNanos.keySet().stream()
                 .filter(block -> !missing.contains(block) && !running.contains(block))
                 .toList();
@@ -71,6 +85,19 @@ final class ArchiveFetcher implements AutoCloseable {
         }
     }
 
+    /** Wanted blocks that no peer has supplied, and of which the archive has no sound copy. Only the publisher can. */
+    List<BlockInfo> lost() {
+        return lost.stream().limit(MOST_LOST).toList();
+    }
+
+    @Nullable
+    String trouble() {
+        return lost.isEmpty()
+                ? null
+                : "neither a peer nor the archive has block %d, %s, which was served; post it again with head=false"
+                        .formatted(lost.getFirst().height(), lost.getFirst().hash());
+    }
+
     @Override
     public void close() {
         threads.shutdownNow();
@@ -78,21 +105,26 @@ final class ArchiveFetcher implements AutoCloseable {
     }
 
     private void fetch(BlockInfo block) {
-        boolean added = tryAdd(block);
+        Outcome outcome = tryAdd(block);
         importer.execute(() -> {
             running.remove(block);
-            archiveSupplies = added;
+            archiveSupplies = outcome == Outcome.ADDED;
             waitingSinceNanos.remove(block);
+            if (outcome == Outcome.ABSENT) {
+                lost.add(block);
+            }
         });
     }
 
-    private boolean tryAdd(BlockInfo block) {
+    private Outcome tryAdd(BlockInfo block) {
         try {
             archive.add(block);
-            return true;
+            return Outcome.ADDED;
+        } catch (BlockAbsentException e) {
+            return Outcome.ABSENT;
         } catch (IOException | InterruptedException e) {
             LOG.debug("the archive did not supply block {}: {}", block, e.toString());
-            return false;
+            return Outcome.FAILED;
         }
     }
 }

@@ -50,6 +50,7 @@ final class Importer implements AutoCloseable {
      * @param holdings null while the store cannot be vouched for
      * @param applied the entries of the settled log that the store has applied
      * @param damagedBlocks stored blocks whose files must be fetched again
+     * @param lost served blocks that neither peers nor the archive have
      */
     record Progress(
             Chain chain,
@@ -57,8 +58,9 @@ final class Importer implements AutoCloseable {
             long applied,
             long retainedBytes,
             int damagedBlocks,
+            List<Hash> lost,
             @Nullable String trouble) {
-        static final Progress NONE = new Progress(Chain.EMPTY, null, 0, 0, 0, null);
+        static final Progress NONE = new Progress(Chain.EMPTY, null, 0, 0, 0, List.of(), null);
 
         /** Whether blocks of the final chain are still to be copied from peers. */
         boolean catchingUp() {
@@ -193,7 +195,7 @@ final class Importer implements AutoCloseable {
             plan(newest.chain());
         } else {
             settleLoop.offer(List.of());
-            onProgress.accept(new Progress(newest.chain(), null, store.settledCount(), 0, 0, guard.trouble()));
+            onProgress.accept(new Progress(newest.chain(), null, store.settledCount(), 0, 0, List.of(), guard.trouble()));
         }
     }
 
@@ -210,8 +212,9 @@ final class Importer implements AutoCloseable {
                 Set.copyOf(inventory.unsettled()),
                 inventory.damaged(),
                 chainFile.stored(),
-                inventory.sealedCount());
-        ImportPlan plan = ImportPlan.of(planned, contents, limits);
+                inventory.sealedCount(),
+ inventory.released());
+        ImportPlan plan = ImportPlan.of(planned, contents, limits.within(inventory.roomBytes()));
         unapplied = plan.unapplied();
         if (contents.applied() == 0) {
             nameOrigin(planned);
@@ -221,9 +224,10 @@ final class Importer implements AutoCloseable {
         String discardTrouble =
                 planned.root() == null || inventory.recovering() ? null : discard(unwanted(plan, planned, inventory));
         fetch(inventory.recovering() ? inventory.damaged() : plan.fetch(), planned);
+        store.upkeep().abandoned(List.copyOf(ImportPlan.abandoned(planned, unapplied)));
         boolean farBehind = plan.logGap() || (plan.holdings() == null && unapplied.size() > MOST_REPLAYED);
         store.upkeep().allowSkip(farBehind ? contents.remembered().settledCount() : 0);
-        settleLoop.offer(ready(plan.applicable(), contents.files()));
+        settleLoop.offer(ready(plan.applicable(), contents));
         boolean readsLog = plan.logGap() && !inventory.recovering() && unapplied.size() < PeerApi.PAGE_ENTRIES;
         if (readsLog) {
             logReader.readUnsealed(contents.applied() + unapplied.size(), planned);
@@ -232,6 +236,7 @@ final class Importer implements AutoCloseable {
         String trouble = Stream.of(
                         discardTrouble,
                         chainFile.trouble(),
+                        archiveFetcher.trouble(),
                         store.archiveTrouble(),
                         fetcher.trouble(),
                         settleLoop.trouble(),
@@ -245,6 +250,7 @@ final class Importer implements AutoCloseable {
                 contents.applied(),
                 plan.retainedBytes(),
                 contents.owed().size(),
+ archiveFetcher.lost().stream().map(BlockInfo::hash).toList(),
                 trouble));
     }
 
@@ -276,10 +282,11 @@ final class Importer implements AutoCloseable {
     }
 
     /** An abandoned block that no peer supplies is passed over, and stays owed: it must not stop the final chain. */
-    private List<Settled> ready(List<Settled> applicable, Set<BlockInfo> files) {
+    private List<Settled> ready(List<Settled> applicable, StoreContents contents) {
         List<Settled> entries = new ArrayList<>();
         for (Settled entry : applicable) {
-            if (!files.contains(entry.block()) && !(entry.abandoned() && fetcher.overdue(entry.block()))) {
+            boolean needless = entry.abandoned() && (contents.released().contains(entry.block()) || fetcher.overdue(entry.block()));
+            if (!needless && !contents.files().contains(entry.block())) {
                 break;
             }
             entries.add(entry);

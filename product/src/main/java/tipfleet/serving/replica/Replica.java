@@ -178,7 +178,7 @@ final class Replica implements AutoCloseable {
         source.importsFirst.setLacking(progress.lacksHead());
         String status = report.update(progress);
         if (!reportIfHung()) {
-            session.report(progress.holdings(), status, describe());
+            session.report(progress.holdings(), status, describe(progress.lost()));
         }
     }
 
@@ -190,19 +190,19 @@ final class Replica implements AutoCloseable {
     private boolean reportIfHung() {
         boolean hung = source.isHung() || standby.isHung();
         if (hung) {
-            session.report(null, "a read from its disk has hung", describe());
+            session.report(null, "a read from its disk has hung", describe(List.of()));
         }
         return hung;
     }
 
-    private NodeReport describe() {
+    private NodeReport describe(List<Hash> lost) {
         StoreUsage usage = store.usage();
         return new NodeReport(
                 Release.VERSION,
                 usage.usedBytes(),
                 usage.budgetBytes(),
                 usage.unsealedEntries(),
-                store.counters().archiveReads.sum());
+                store.counters().archiveReads.sum(), lost);
     }
 
     private final class Wiring implements SessionHost.Listener {

@@ -19,6 +19,9 @@ final class UpkeepThreads implements AutoCloseable {
     private static final long SHORTEST_WAIT_MILLIS = 5;
     private static final long LONGEST_WAIT_MILLIS = 320;
 
+    /** A task that goes on failing says why again after this long, since the reason may have changed. */
+    private static final long REMINDER_NANOS = 60_000_000_000L;
+
     private final String id;
     private final List<Worker> workers;
     private volatile boolean closed;
@@ -69,6 +72,7 @@ final class UpkeepThreads implements AutoCloseable {
         private final Thread thread;
         private final Semaphore news = new Semaphore(0);
         private volatile boolean failing;
+        private long loggedNanos;
 
         Worker(Upkeep.Task task) {
             this.task = task;
@@ -105,7 +109,8 @@ final class UpkeepThreads implements AutoCloseable {
                 failing = false;
                 return step;
             } catch (IOException | HistoryUnavailableException e) {
-                if (!failing && !closed) {
+                if (!closed && (!failing || System.nanoTime() - loggedNanos > REMINDER_NANOS)) {
+ loggedNanos = System.nanoTime();
                     LOG.warn("{}: history's task `{}` fails, and will be retried: {}", id, task.name(), e.getMessage());
                 }
                 failing = true;

@@ -40,6 +40,9 @@ public final class DiskBudget {
     /** The largest block that was refused since the window last changed. */
     private volatile long refusedBytes;
 
+    /** Twice the most scratch that was refused. Some ledgers make parts far larger than planned, and the cache gives way to them. */
+    private volatile long wantedScratchBytes;
+
     /** Room for one file that is being written. */
     public final class Reservation implements AutoCloseable {
         private final boolean isBlock;
@@ -146,12 +149,17 @@ public final class DiskBudget {
         long usualWindow = Math.min(WINDOW_BLOCKS * blockBytes, limit / 5 * 3);
         long coming = reservedForBlocks.get() + Math.max(onDisk(refusedBytes), spareBytes(limit));
         long window = Math.max(usualWindow, pinnedBytes.getAsLong() + coming);
-        return Math.max(0, limit - OVERHEAD_BYTES - scratchBytes() - window);
+        return Math.max(0, limit - OVERHEAD_BYTES - Math.max(scratchBytes(), wantedScratchBytes) - window);
+    }
+
+    /** The room for blocks that must stay, if all the cache made way. */
+    public long roomForBlocks() {
+        return Math.min(limitBytes, usedBytes() + freeBytes() - minFreeBytes) - OVERHEAD_BYTES - scratchBytes();
     }
 
     /**
-     * A folder that is over its budget with no cache left can shrink only by cutting, so scratch is then granted. That
-     * happens when a folder from an older release, or from a larger budget, is opened.
+     * A folder with no room for a cache can shrink only by cutting, so scratch is then always granted. It passes the budget if a part is
+     * larger than the room kept for it, or if the folder is of an older release or a larger budget.
      */
     private synchronized void take(long bytes, boolean isBlock) throws DiskFullException {
         long scratchLeft = isBlock ? Math.max(0, scratchBytes() - reservedForParts.get()) : 0;
@@ -162,8 +170,9 @@ public final class DiskBudget {
                     "%s has %s free and needs %s".formatted(folder, Units.formatBytes(free), Units.formatBytes(needed)),
                     null);
         }
-        boolean overfull = OVERHEAD_BYTES + pinnedBytes.getAsLong() + scratchBytes() > limitBytes;
-        if (usedBytes() + bytes + scratchLeft > limitBytes && (isBlock || !overfull)) {
+        if (usedBytes() + bytes + scratchLeft > limitBytes && (isBlock || cacheLimitBytes() > 0)) {
+            long scratch = isBlock ? 0 : reservedForParts.get() + bytes;
+            wantedScratchBytes = Math.max(wantedScratchBytes, scratch > scratchBytes() ? 2 * scratch : 0);
             throw new DiskFullException(
                     "the --disk-budget of %s is used up, %s of it by blocks that are not sealed in the archive yet"
                             .formatted(Units.formatBytes(limitBytes), Units.formatBytes(pinnedBytes.getAsLong())),

@@ -1,5 +1,7 @@
 package tipfleet.storage.history;
 
+import tipfleet.runtime.os.DurableFiles;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -32,7 +34,8 @@ final class PartFiles {
         private final Path path = staging.resolve("part-" + drafts.incrementAndGet());
         private final DiskBudget.Reservation room = budget.reserveScratch();
 
-        private Draft(Part part) {
+        private Draft(Part part) throws IOException {
+            DurableFiles.createDirectories(staging);
             this.part = part;
         }
 

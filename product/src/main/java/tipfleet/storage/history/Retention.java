@@ -17,6 +17,7 @@ import tipfleet.storage.run.SortedRun;
  * <ol>
  *   <li>balances, which every replica keeps, and recent block records, which it never evicts;
  *   <li>sharded parts of which this replica is the first owner, then the second, and so on;
+ *   <li>the records in a run that begins with very old blocks, and ends with recent ones;
  *   <li>sealed block files;
  *   <li>spare parts: other owners', past states and very old block records.
  * </ol>
@@ -25,6 +26,7 @@ final class Retention {
     static final int EVERYONE = 0;
     static final int FIRST_OWNER = 1;
     static final int SPARE = Integer.MAX_VALUE;
+    private static final int WIDE_RECORDS = SPARE - 1;
 
     /** Linux allows a process 65,530 mappings. */
     private static final int MOST_PARTS = 40_000;
@@ -75,7 +77,8 @@ final class Retention {
             case BALANCES -> EVERYONE;
             case BLOCKS -> {
                 long heights = budget.limitBytes() / BLOCK_RECORDS_BUDGET_SHARE / BLOCK_RECORD_BYTES;
-                yield catalog.get().topHeight() - part.run().last() < heights ? EVERYONE : SPARE;
+                long oldest = catalog.get().topHeight() - heights;
+                yield part.run().first() > oldest ? EVERYONE : part.run().last() > oldest ? WIDE_RECORDS : SPARE;
             }
             case TRANSACTIONS, HISTORY -> {
                 int rank = duties.get().rank(part);
@@ -89,6 +92,13 @@ final class Retention {
     boolean wantsEverything() {
         return !duties.get().isShared()
                 || 2 * catalog.get().bytes() + HORIZON_BLOCKS * budget.blockBytes() < budget.limitBytes();
+    }
+
+    /** Whether every recent block's record is here. A block file is not worth having otherwise, since it could not be evicted. */
+    boolean hasRecentRecords() {
+        return catalog.get().runs(RunKind.BLOCKS).stream()
+                .flatMap(each -> each.run().parts())
+                .allMatch(part -> tier(part) != WIDE_RECORDS || local.has(part));
     }
 
     /** The room for a download of that tier and age, if all that is worth less made way. */
@@ -140,8 +150,8 @@ final class Retention {
         List<Ranked> worstFirst = local.parts().stream()
                 .filter(held -> owed == null || !owed.concerns(held.part().run()))
                 .map(held -> new Ranked(held, tier(held.part())))
-                // Evicting a block file takes its record, and must work while the archive is away.
-                .filter(each -> each.tier() == SPARE || each.held().part().run().kind() != RunKind.BLOCKS)
+                // Evicting a block file takes its record, and must work while the archive is away. So the files go first.
+                .filter(each -> each.tier() != EVERYONE || each.held().part().run().kind() != RunKind.BLOCKS)
                 .sorted(Comparator.comparingInt((Ranked each) -> -each.tier())
                         .thenComparingLong(each -> each.held().part().run().last()))
                 .toList();

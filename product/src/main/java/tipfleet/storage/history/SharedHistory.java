@@ -190,7 +190,7 @@ public final class SharedHistory implements AutoCloseable {
 
     /** The room that sealed blocks may be downloaded into. */
     public long roomForBlocks(long cachedBytes) {
-        return duties.isActive() && retention.wantsEverything() ? retention.refillLimit() - cachedBytes : 0;
+        return duties.isActive() && retention.wantsEverything() && retention.hasRecentRecords() ? retention.refillLimit() - cachedBytes : 0;
     }
 
     /** Deletes what a new catalog has made needless. */

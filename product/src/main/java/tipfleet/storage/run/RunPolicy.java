@@ -132,10 +132,13 @@ public record RunPolicy(
                 .mapToLong(block -> block.header().transactionCount())
                 .sum();
         long bodies = Math.min(segment.bytes(), 400 * transactions);
+        // What usual transactions do not account for may all be transfers, whose parties' entries take under half as much.
+        long transfers = Math.max(0, segment.bytes() - 1_500 * transactions) / 2;
         return switch (kind) {
             case BLOCKS -> 400L * segment.entries().size();
             case BALANCES, STATES -> segment.bytes() - bodies + Math.min(bodies, 40 * transactions);
-            case TRANSACTIONS, HISTORY -> 45 * transactions + (shared ? segment.bytes() : 0);
+            case TRANSACTIONS -> 45 * transactions + (shared ? segment.bytes() : 0);
+            case HISTORY -> 45 * transactions + (shared ? segment.bytes() : transfers);
         };
     }
 }

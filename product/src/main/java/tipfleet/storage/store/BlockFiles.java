@@ -163,12 +163,13 @@ final class BlockFiles implements AutoCloseable {
 
     /** Marks a block as in the window. The marker is durable before the file is, so no crash leaves a file unlisted. */
     void mark(BlockInfo block) throws IOException {
+        DurableFiles.createDirectories(folder.markers());
         Files.write(folder.marker(block), new byte[0]);
         syncMarkers();
     }
 
     void syncMarkers() throws IOException {
-        DurableFiles.sync(folder.markers());
+        DurableFiles.sync(DurableFiles.createDirectories(folder.markers()));
     }
 
     /** Needs no sync: a marker that comes back is removed again. */

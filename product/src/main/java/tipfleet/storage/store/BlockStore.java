@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import java.util.Set;
+
 import java.util.stream.Stream;
 
 import java.io.IOException;
@@ -93,7 +95,8 @@ public final class BlockStore implements AutoCloseable {
         sealed = new SealedHistory(
                 history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
         archiver = new Archiver(history, settler, settings.policy(), budget, settings.timing());
-        upkeep = new Upkeep(history, archiver, cache, uploader, budget, keeper, files, counters);
+        AbandonedTips abandoned = new AbandonedTips(keeper, uploader, budget, settings.timing().clock());
+        upkeep = new Upkeep(history, archiver, cache, uploader, abandoned, budget, keeper, files, counters);
         scrubber = new Scrubber(keeper, cache, files);
         budget.count(
                 this::unsealedBytes,
@@ -231,7 +234,9 @@ public final class BlockStore implements AutoCloseable {
                 Objects.requireNonNull(byDamage.get(true)),
                 !window.isIndexed(),
                 window.catalog().settledCount(),
-                archiver.isWarming());
+                archiver.isWarming(),
+                Set.copyOf(keeper.released()),
+ budget.roomForBlocks() - keeper.settledBytes() - retired.bytes());
     }
 
     public StoreUsage usage() {
@@ -368,7 +373,7 @@ public final class BlockStore implements AutoCloseable {
             return unsettled.info();
         }
         Settled logged = window.entry(hash);
-        return logged == null ? cached(hash) : logged.block();
+        return logged == null ? cached(hash) : keeper.isReleased(logged) ? null : logged.block();
     }
 
     private @Nullable BlockInfo cached(Hash hash) {

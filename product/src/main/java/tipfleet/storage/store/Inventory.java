@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import java.util.Set;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -14,6 +16,8 @@ import tipfleet.protocol.chain.BlockInfo;
  * @param recovering whether the indexes of settled blocks have yet to be loaded, after a start
  * @param sealedCount how many of the settled entries the archive has
  * @param warming whether balances are still being downloaded, after a start from the archive
+ * @param released abandoned tips that the archive has, and whose files need not be here
+ * @param roomBytes what the budget has for unsettled blocks, those here included, if all the cache made way
  */
 public record Inventory(
         long settledCount,
@@ -23,4 +27,6 @@ public record Inventory(
         List<BlockInfo> damagedUnsettled,
         boolean recovering,
         long sealedCount,
-        boolean warming) {}
+        boolean warming,
+ Set<BlockInfo> released,
+ long roomBytes) {}

@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.blockfile.DamagedFileException;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +47,7 @@ final class Staging {
     }
 
     synchronized Path reserve(BlockInfo block) throws IOException {
+        DurableFiles.createDirectories(folder.staging());
         if (!reserved.containsKey(block)) {
             reserved.put(block, budget.reserveBlock(block.sizeBytes()));
         }
@@ -52,7 +55,7 @@ final class Staging {
     }
 
     DraftFile draft() throws IOException {
-        return new DraftFile(folder.staging().resolve("draft-" + downloads.incrementAndGet()), budget.reserveBlock(0));
+        return new DraftFile(newFile("draft"), budget.reserveBlock(0));
     }
 
     void release(BlockInfo block) throws IOException {
@@ -67,12 +70,10 @@ final class Staging {
 
     Download download(BlockInfo block) throws IOException {
         Download download = new Download(
-                folder.staging().resolve("block-" + downloads.incrementAndGet()),
+                newFile("block"),
                 budget.reserveBlock(block.sizeBytes()));
         try {
-            if (!archive.download(block, download.path(), DOWNLOAD_TIMEOUT)) {
-                throw new ArchiveAwayException("the archive lacks block " + block);
-            }
+            fetch(block, download.path());
             DurableFiles.sync(download.path());
             counters.downloadedBytes.add(block.sizeBytes());
             return download;
@@ -80,5 +81,22 @@ final class Staging {
             download.close();
             throw e;
         }
+    }
+
+    private void fetch(BlockInfo block, Path target) throws IOException {
+        boolean found;
+        try {
+            found = archive.download(block, target, DOWNLOAD_TIMEOUT);
+        } catch (ArchiveAwayException e) {
+            throw e.getCause() instanceof DamagedFileException ? new BlockAbsentException(String.valueOf(e.getMessage()), e.getCause()) : e;
+        }
+        if (!found) {
+            throw new BlockAbsentException("the archive lacks block " + block, null);
+        }
+    }
+
+    /** The folder is made again if it has been lost. */
+    private Path newFile(String kind) throws IOException {
+        return DurableFiles.createDirectories(folder.staging()).resolve(kind + "-" + downloads.incrementAndGet());
     }
 }

@@ -39,6 +39,7 @@ public final class Upkeep {
     private final Archiver archiver;
     private final BlockCache cache;
     private final BlockUploader uploader;
+    private final AbandonedTips abandoned;
     private final DiskBudget budget;
     private final WindowKeeper keeper;
     private final BlockFiles files;
@@ -50,6 +51,7 @@ public final class Upkeep {
             Archiver archiver,
             BlockCache cache,
             BlockUploader uploader,
+            AbandonedTips abandoned,
             DiskBudget budget,
             WindowKeeper keeper,
             BlockFiles files,
@@ -62,6 +64,7 @@ public final class Upkeep {
         this.budget = budget;
         this.keeper = keeper;
         this.files = files;
+        this.abandoned = abandoned;
     }
 
     public List<Task> tasks() {
@@ -70,12 +73,18 @@ public final class Upkeep {
                 new Task("merge", history::merge),
                 new Task("refill", this::refill),
                 new Task("upload", this::upload),
+ new Task("release", abandoned::step),
                 new Task("collect", history::collect));
     }
 
     /** Names the unsettled blocks that have been served, which the archive should have too. */
     public void served(List<BlockInfo> blocks) {
         served = blocks;
+    }
+
+    /** Names the abandoned tips that have not settled here, oldest first. The {@link Inventory} says which may be discarded. */
+    public void abandoned(List<BlockInfo> blocks) {
+        abandoned.watch(blocks);
     }
 
     /**
@@ -112,7 +121,7 @@ public final class Upkeep {
     private TaskStep upload() throws IOException {
         Window window = keeper.window();
         List<BlockInfo> here = Stream.concat(
-                        window.settled().stream().map(Settled::block),
+                        window.settled().stream().filter(entry -> !keeper.isReleased(entry)).map(Settled::block),
                         served.stream().filter(block -> window.unsettled().containsKey(block.hash())))
                 .filter(block -> !files.isDamaged(block.hash()))
                 .toList();

@@ -1,5 +1,9 @@
 package tipfleet.storage.store;
 
+import java.util.Collection;
+import java.util.Collections;
+import java.util.stream.Stream;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -38,6 +42,9 @@ final class WindowKeeper implements AutoCloseable {
 
     private final Map<Path, Object> folderLocks = new ConcurrentHashMap<>();
 
+    /** Abandoned tips that the archive is known to have, and whose files need not be here. */
+    private final Set<BlockInfo> released = ConcurrentHashMap.newKeySet();
+
     private volatile Window window;
     private volatile long bytes;
 
@@ -61,6 +68,35 @@ final class WindowKeeper implements AutoCloseable {
         return bytes;
     }
 
+    /** The room that the files of its settled entries take. */
+    long settledBytes() {
+        return onDisk(window.settled().stream().filter(entry -> !isReleased(entry)).map(Settled::block));
+    }
+
+    Set<BlockInfo> released() {
+        return Collections.unmodifiableSet(released);
+    }
+
+    boolean isReleased(Settled entry) {
+        return entry.abandoned() && released.contains(entry.block());
+    }
+
+    /** The archive has this abandoned tip. Its file goes now if it has settled, and otherwise when it does at the latest. */
+    void release(BlockInfo block) throws IOException {
+        holding(changes.writeLock(), () -> {
+            released.add(block);
+            Settled entry = window.entry(block.hash());
+            if (entry != null && isReleased(entry)) {
+                files.delete(block.hash());
+                change(now -> now);
+            }
+        });
+    }
+
+    void forgetReleasedExcept(Collection<BlockInfo> blocks) {
+        released.retainAll(blocks);
+    }
+
     void begin(Hash origin) {
         change(now -> now.withOrigin(origin));
     }
@@ -80,7 +116,9 @@ final class WindowKeeper implements AutoCloseable {
             throw new IllegalArgumentException("block " + block + " is settled with other content");
         }
         if (settled != null) {
-            files.install(block, verified);
+            if (!isReleased(settled)) {
+                files.install(block, verified);
+            }
             return;
         }
         discardOther(block);
@@ -118,7 +156,11 @@ final class WindowKeeper implements AutoCloseable {
         holding(changes.writeLock(), () -> {
             for (Settled entry : entries) {
                 discardOther(entry.block());
-                files.expect(entry.block());
+                if (isReleased(entry)) {
+                    files.delete(entry.block().hash());
+                } else {
+                    files.expect(entry.block());
+                }
             }
             change(now -> now.withSettled(entries));
         });
@@ -174,11 +216,13 @@ final class WindowKeeper implements AutoCloseable {
         gone.forEach(IndexedBlock::close);
     }
 
+    private static long onDisk(Stream<BlockInfo> blocks) {
+        return blocks.mapToLong(block -> DiskBudget.onDisk(block.sizeBytes())).sum();
+    }
+
     private void measure(Window now) {
         List<BlockInfo> blocks = now.blocks();
-        bytes = blocks.stream()
-                .mapToLong(block -> DiskBudget.onDisk(block.sizeBytes()))
-                .sum();
+        bytes = settledBytes() + onDisk(now.unsettled().values().stream().map(IndexedBlock::info));
         budget.expectBlocksOf((long) blocks.reversed().stream()
                 .limit(BLOCKS_AVERAGED)
                 .mapToLong(block -> DiskBudget.onDisk(block.sizeBytes()))

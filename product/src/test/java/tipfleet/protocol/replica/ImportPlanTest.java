@@ -171,6 +171,51 @@ class ImportPlanTest {
         assertThat(ImportPlan.of(lostIt, contents(0, served), LIMITS).discard()).isEmpty();
     }
 
+    @Test
+    void stagedBlocksGiveTheirRoomOnTheDiskToTheNextTip() {
+        BlockInfo tip = chain.serve(chain.add(null));
+        BlockInfo staged = chain.stage(tip, 1);
+        BlockInfo next = chain.add(tip);
+
+        ImportPlan plan = ImportPlan.of(
+                chain.get(), contents(0, tip, staged), ImportPlan.Limits.DEFAULT.within(2 * GrowingChain.BLOCK_BYTES));
+
+        assertThat(plan.discard()).containsExactly(staged);
+        assertThat(plan.fetch()).containsExactly(next);
+    }
+
+    @Test
+    void anAbandonedTipThatTheArchiveHasGoesUntilTheLedgerReturnsToIt() {
+        BlockInfo first = chain.add(null);
+        BlockInfo abandoned = chain.serve(chain.add(first));
+        BlockInfo rival = chain.serve(chain.add(first));
+        ImportPlan plan = releasing(abandoned, first, abandoned, rival);
+        assertThat(plan.discard()).containsExactly(abandoned);
+        assertThat(plan.holdings().complete()).isTrue();
+        assertThat(releasing(abandoned, first, rival).fetch()).isEmpty();
+
+        BlockInfo child = chain.add(abandoned);
+
+        assertThat(releasing(abandoned, first, rival).fetch()).containsExactly(abandoned, child);
+        assertThat(releasing(abandoned, first, abandoned, rival).discard()).isEmpty();
+    }
+
+    @Test
+    void theChainsOwnEntriesComeBeforeAPeers() {
+        BlockInfo first = chain.add(null);
+        chain.serve(chain.add(first, 2));
+        List<Settled> lost = List.of(new Settled(0, chain.block(10, first.parent()), false));
+
+        ImportPlan plan = ImportPlan.of(chain.get(), new StoreContents(0, lost, Set.of(), List.of(), chain.get()), LIMITS);
+
+        assertThat(plan.unapplied()).isEqualTo(chain.get().recentSettled());
+    }
+
+    private ImportPlan releasing(BlockInfo released, BlockInfo... files) {
+        return ImportPlan.of(
+                chain.get(), new StoreContents(0, List.of(), Set.of(files), List.of(), chain.get(), 0, Set.of(released)), LIMITS);
+    }
+
     private ImportPlan plan(BlockInfo... files) {
         return ImportPlan.of(chain.get(), contents(0, files), LIMITS);
     }

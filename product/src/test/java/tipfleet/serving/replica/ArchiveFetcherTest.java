@@ -1,5 +1,8 @@
 package tipfleet.serving.replica;
 
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.store.BlockAbsentException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,6 +20,27 @@ class ArchiveFetcherTest {
     private final List<BlockInfo> missing =
             new ArrayList<>(LongStream.range(0, 32).mapToObj(FetcherTest::block).toList());
     private final ArchiveFetcher fetcher = new ArchiveFetcher(block -> fetched.add(block.height()), _ -> {}, 0);
+
+    @Test
+    void aBlockIsReportedAsLostOnlyIfTheArchiveAnswersThatItHasNone() {
+        Queue<Runnable> outcomes = new ConcurrentLinkedQueue<>();
+        List<BlockInfo> wanted = missing.subList(0, 2);
+        ArchiveFetcher failing = new ArchiveFetcher(
+                block -> {
+                    throw block.height() == 0 ? new BlockAbsentException("none", null) : new ArchiveAwayException("away");
+                },
+                outcomes::add,
+                0);
+        failing.want(wanted, 0);
+        failing.want(wanted, 4 * SECOND);
+        failing.close();
+        outcomes.forEach(Runnable::run);
+
+        assertThat(failing.lost()).containsExactly(wanted.getFirst());
+        assertThat(failing.trouble()).contains(wanted.getFirst().hash().toString());
+        failing.want(List.of(), 5 * SECOND);
+        assertThat(failing.lost()).isEmpty();
+    }
 
     @Test
     void blocksThatOnlyQueueBehindOthersAreNeverFetchedTwice() {

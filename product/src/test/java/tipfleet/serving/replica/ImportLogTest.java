@@ -59,7 +59,7 @@ class ImportLogTest {
 
     private void at(long millis, Holdings holdings, long applied, String trouble) {
         log.update(
-                new Importer.Progress(CHAIN, holdings, applied, 0, 0, trouble),
+                new Importer.Progress(CHAIN, holdings, applied, 0, 0, List.of(), trouble),
                 Duration.ofMillis(millis).toNanos());
     }
 }

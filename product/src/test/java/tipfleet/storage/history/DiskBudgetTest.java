@@ -33,13 +33,29 @@ class DiskBudgetTest {
     }
 
     @Test
-    void blocksLeaveRoomToCutThemAndNothingPassesTheBudget() throws IOException {
+    void blocksLeaveRoomToCutThemAndOnlyALargerPartPassesTheBudget() throws IOException {
         pinned.set(71 * MB);
         DiskBudget.Reservation part = budget.reserveScratch();
 
         assertThatThrownBy(() -> budget.reserveBlock(1)).isInstanceOf(DiskFullException.class);
         part.growTo(25 * MB);
+        assertThat(budget.usedBytes()).isEqualTo(100 * MB);
+        part.growTo(77 * MB);
+        assertThatThrownBy(() -> budget.reserveBlock(1)).isInstanceOf(DiskFullException.class);
+    }
+
+    @Test
+    void whileThereIsACacheItGivesWayToALargePartAndNothingPassesTheBudget() throws IOException {
+        AtomicLong cached = new AtomicLong();
+        budget.count(pinned::get, cached::get);
+        cached.set(budget.cacheLimitBytes());
+        DiskBudget.Reservation part = budget.reserveScratch();
+
         assertThatThrownBy(() -> part.growTo(25 * MB + 1)).isInstanceOf(DiskFullException.class);
+        cached.set(budget.cacheLimitBytes());
+        part.growTo(50 * MB);
+
+        assertThat(budget.usedBytes()).isLessThanOrEqualTo(100 * MB);
     }
 
     @Test

@@ -1,0 +1,129 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.archive.Archives;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.testing.CrashableDisk;
+import java.time.Duration;
+import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.runtime.os.Folders;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.storage.history.HistoryTiming;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.Segment;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.shard.Shards;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing but the blocks that the archive lacks may take the room that the tip needs. */
+class RoomTest {
+    private final RandomBlocks names = new RandomBlocks(1, 8, 100);
+    private final FakeObjectStore bucket = new FakeObjectStore();
+    private final Archive archive = Archives.over(bucket);
+    private final AtomicLong nanos = new AtomicLong();
+
+    @TempDir
+    Path data;
+
+    @Test
+    void abandonedTipsGiveWayOnceTheArchiveHasThemAndNotBefore() throws IOException {
+        try (BlockStore store = open(8 << 20, RunPolicy.DEFAULT)) {
+            Block first = names.block(10, Stores.ORIGIN, 5);
+            Stores.addAndSettle(store, first, false);
+            List<Block> abandoned = new ArrayList<>();
+            while (store.usage().unsealedBytes() < 1_500_000) {
+                abandoned.add(names.child(first, 200));
+                Stores.addAndSettle(store, abandoned.getLast(), true);
+            }
+            bucket.setAway(true);
+            work(store);
+            assertThat(abandoned).allMatch(block -> store.has(block.hash()));
+
+            bucket.setAway(false);
+            work(store);
+            store.scrub();
+
+            assertThat(store.usage().unsealedBytes()).isLessThan(900_000);
+            assertThat(store.path(abandoned.getFirst().hash())).doesNotExist();
+            assertThat(store.inventory().damaged()).isEmpty();
+            for (Block block : abandoned) {
+                assertThat(BlockExport.from(data, archive).block(block.hash())).isEqualTo(block);
+            }
+        }
+    }
+
+    @Test
+    void aWideRunOfRecordsIsEvictedLikeAnyCache() throws IOException {
+        long budget = 7 << 20;
+        try (BlockStore store = open(budget, new RunPolicy(16, 0, 4, 64 << 10, 7, 3))) {
+            Block block = names.block(0, Stores.ORIGIN, 0);
+            for (int i = 0; i < 4_200; i++, block = names.child(block, 0)) {
+                Stores.addAndSettle(store, block, false);
+                if (i % 16 == 15) {
+                    work(store);
+                }
+            }
+
+            assertThat(new ArchivedCatalogs(archive).read().runs(RunKind.BLOCKS).getFirst().run().last()).isEqualTo(4_095);
+            assertThat(store.usage().runBytes()).isLessThan(budget / 8);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"runs", "unsettled", "staging", "kept"})
+    void aFolderThatIsLostIsMadeAgain(String name) throws IOException {
+        try (BlockStore store = open(1L << 32, Stores.TINY.policy())) {
+            Folders.delete(data.resolve("store").resolve(name));
+            Block block = names.block(0, Stores.ORIGIN, 3);
+            for (int i = 0; i < 3; i++, block = names.child(block, 3)) {
+                Stores.addAndSettle(store, block, false);
+            }
+            Folders.delete(data.resolve("store").resolve(name));
+
+            work(store);
+
+            assertThat(store.usage().sealedHeight()).isEqualTo(2);
+            assertThat(store.usage().runBytes()).isPositive();
+        }
+    }
+
+    @Test
+    void aSegmentOfTransfersIsPlannedInPartsOfTheUsualSize() {
+        List<Settled> entries = LongStream.range(0, 32)
+                .mapToObj(i -> new Settled(
+                        i, new BlockInfo(new BlockHeader(i, new Hash(i, 0, 0, 0), Stores.ORIGIN, 0, 800), 5_900_000, Stores.ORIGIN), false))
+                .toList();
+        long historyBytes = 77_000_000;
+
+        assertThat(RunPolicy.DEFAULT.cut(new Segment(entries), new Shards(1), false))
+                .filteredOn(each -> each.run().kind() == RunKind.HISTORY)
+                .allMatch(each -> historyBytes / each.run().partCount() < RunPolicy.DEFAULT.partBytes());
+    }
+
+    private BlockStore open(long budget, RunPolicy policy) throws IOException {
+        HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofDays(100), false);
+        return Stores.open(new CrashableDisk(data).root(), new StoreSettings(budget, 0, 8, 0, policy, timing), archive, () -> {});
+    }
+
+    private void work(BlockStore store) {
+        for (int round = 0; round < 3; round++) {
+            nanos.addAndGet(Duration.ofSeconds(5).toNanos());
+            Stores.work(store);
+        }
+    }
+}
