@@ -1,7 +1,5 @@
 package tipfleet.cli;
 
-import tipfleet.serving.replica.RestartingReplica;
-
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,6 +12,7 @@ import tipfleet.serving.replica.FolderUpgrade;
 import tipfleet.serving.replica.Priorities;
 import tipfleet.serving.replica.ReplicaLoops;
 import tipfleet.serving.replica.ReplicaSettings;
+import tipfleet.serving.replica.RestartingReplica;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.store.StoreSettings;
 

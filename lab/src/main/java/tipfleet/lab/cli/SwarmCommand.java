@@ -1,7 +1,5 @@
 package tipfleet.lab.cli;
 
-import tipfleet.serving.replica.RestartingReplica;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +17,7 @@ import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Resources;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.serving.replica.ReplicaLoops;
+import tipfleet.serving.replica.RestartingReplica;
 import tipfleet.storage.store.StoreSettings;
 
 @Command(

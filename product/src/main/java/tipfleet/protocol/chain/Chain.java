@@ -122,7 +122,17 @@ public record Chain(
      */
     public Chain inGeneration(int generation) {
         long next = Math.max(version + 1, Terms.of(generation, 0));
-        return new Chain(next, root, blocks, staged, tip, next, settledCount, recentSettled, dropped, GenerationStart.after(this, generation));
+        return new Chain(
+                next,
+                root,
+                blocks,
+                staged,
+                tip,
+                next,
+                settledCount,
+                recentSettled,
+                dropped,
+                GenerationStart.after(this, generation));
     }
 
     /** Looks in the tree. */
@@ -294,7 +304,17 @@ public record Chain(
     private Chain withStaged(BlockInfo block, Finality given) {
         List<Staged> waiting = new ArrayList<>(staged);
         waiting.add(new Staged(block, given.inheriting(finalityOf(block.parent()))));
-        return new Chain(version + 1, root, blocks, waiting, tip, lastFork, settledCount, recentSettled, dropped, lineage)
+        return new Chain(
+                        version + 1,
+                        root,
+                        blocks,
+                        waiting,
+                        tip,
+                        lastFork,
+                        settledCount,
+                        recentSettled,
+                        dropped,
+                        lineage)
                 .forgettingDeadBlocks(block);
     }
 
@@ -316,7 +336,16 @@ public record Chain(
         Root base = root == null ? new Root(block.height() - run.size() - 1, forkPoint, Finality.NONE) : root;
         boolean forks = forks(block);
         Chain grown = new Chain(
-                order, base, tree, waiting, tip, forks ? order : lastFork, settledCount, recentSettled, dropped, lineage);
+                order,
+                base,
+                tree,
+                waiting,
+                tip,
+                forks ? order : lastFork,
+                settledCount,
+                recentSettled,
+                dropped,
+                lineage);
         return forks ? grown.forgettingDeadBlocks(block) : grown;
     }
 
@@ -384,7 +413,8 @@ public record Chain(
                 lastFork,
                 count,
                 recent,
-                droppingAllBut(survivors, branch), lineage);
+                droppingAllBut(survivors, branch),
+                lineage);
     }
 
     private List<Dropped> droppingAllBut(Set<Hash> survivors, List<Registered> tipBranch) {

@@ -1,8 +1,8 @@
 package tipfleet.protocol.message;
 
-import tipfleet.protocol.ledger.Hash;
 import java.util.List;
 import java.util.Objects;
+import tipfleet.protocol.ledger.Hash;
 
 /**
  * What a replica or a feed tells the operator of itself. Only the room for staged blocks, and the list of missing ones, depend on it.
@@ -13,7 +13,12 @@ import java.util.Objects;
  * @param lostBlocks served blocks that it needs, and that neither its peers nor the archive have
  */
 public record NodeReport(
-        String version, long diskBytes, long diskBudgetBytes, long unarchivedBlocks, long archiveReads, List<Hash> lostBlocks) {
+        String version,
+        long diskBytes,
+        long diskBudgetBytes,
+        long unarchivedBlocks,
+        long archiveReads,
+        List<Hash> lostBlocks) {
     /** The JSON of release 0.5.0 has no such list. */
     public NodeReport {
         lostBlocks = Objects.requireNonNullElse(lostBlocks, List.of());

@@ -1,15 +1,15 @@
 package tipfleet.protocol.replica;
 
-import tipfleet.protocol.chain.Chain;
-import tipfleet.protocol.chain.GenerationStart;
 import java.util.HashMap;
 import java.util.List;
-import tipfleet.protocol.chain.LogPage;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
-import tipfleet.protocol.chain.Settled;
 import java.util.TreeMap;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GenerationStart;
+import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Settled;
 
 /**
  * Decides whether the settled entries in a replica's folder are the fleet's. They may not be after a restore, or after a recovery that
@@ -80,7 +80,9 @@ public final class FolderProof {
         }
         long common = trustsLineage ? shared.orElse(0) : 0;
         long end = Math.min(applied, granted.settledCount());
-        for (Settled entry : stored.headMap(end, false).tailMap(Math.min(common, end - 1), true).values()) {
+        for (Settled entry : stored.headMap(end, false)
+                .tailMap(Math.min(common, end - 1), true)
+                .values()) {
             Settled theirs = fleets.get(entry.sequence());
             if (theirs == null) {
                 return new Needs(entry.sequence());

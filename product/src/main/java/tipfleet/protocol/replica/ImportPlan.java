@@ -76,7 +76,9 @@ public record ImportPlan(
 
         Set<BlockInfo> released = new HashSet<>(contents.released());
         released.retainAll(abandoned(chain, unapplied));
-        List<Settled> needed = unapplied.stream().filter(entry -> !released.contains(entry.block())).toList();
+        List<Settled> needed = unapplied.stream()
+                .filter(entry -> !released.contains(entry.block()))
+                .toList();
         boolean caughtUp = selectSettled(needed, wanted, limits) && !logGap;
         // Applying needs nothing from the ledger, so waiting for a backlog cannot deadlock.
         boolean backlogged = wanted.bytes > limits.retainedBytes() / 2 && unapplied.size() > limits.blocksAhead();
@@ -101,7 +103,9 @@ public record ImportPlan(
         discard.forEach(kept::remove);
         boolean complete = contents.owed().isEmpty()
                 && needed.stream().allMatch(entry -> kept.contains(entry.block()))
-                && chain.blocks().stream().allMatch(entry -> !entry.served() || kept.contains(entry.block()) || released.contains(entry.block()));
+                && chain.blocks().stream()
+                        .allMatch(entry ->
+                                !entry.served() || kept.contains(entry.block()) || released.contains(entry.block()));
         Holdings holdings = caughtUp ? holdings(chain, contents, kept, complete) : null;
         List<Settled> applicable = unapplied.stream()
                 .filter(entry -> entry.sequence() < contents.remembered().settledCount())
@@ -148,12 +152,13 @@ public record ImportPlan(
         return missing == 0;
     }
 
-    private static void selectTree(Chain chain, Set<BlockInfo> released, Selection wanted, Limits limits, boolean mayFetch) {
+    private static void selectTree(
+            Chain chain, Set<BlockInfo> released, Selection wanted, Limits limits, boolean mayFetch) {
         List<Registered> headBranch = chain.headBranch();
         // Whatever has been reported as held on the head's branch stays.
         headBranch.forEach(entry -> wanted.keepIfStored(entry.block()));
-        List<Registered> served =
-                new ArrayList<>(chain.blocks().stream().filter(Registered::served).toList());
+        List<Registered> served = new ArrayList<>(
+                chain.blocks().stream().filter(Registered::served).toList());
         served.removeIf(entry -> released.contains(entry.block()));
         served.forEach(entry -> wanted.keepIfStored(entry.block()));
         if (mayFetch) {

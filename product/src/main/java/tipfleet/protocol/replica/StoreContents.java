@@ -25,7 +25,7 @@ public record StoreContents(
         List<BlockInfo> owed,
         Chain remembered,
         long sealed,
- Set<BlockInfo> released) {
+        Set<BlockInfo> released) {
     /** For a store that stands in for the archive too. */
     public StoreContents(
             long applied, List<Settled> unapplied, Set<BlockInfo> files, List<BlockInfo> owed, Chain remembered) {

@@ -1,24 +1,23 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.store.BlockAbsentException;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedSet;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.storage.store.BlockAbsentException;
 
 /** Fetches from the archive the served blocks that no peer has supplied for a while. The importer's thread owns it. */
 final class ArchiveFetcher implements AutoCloseable {
@@ -40,8 +39,10 @@ final class ArchiveFetcher implements AutoCloseable {
     }
 
     private enum Outcome {
- ADDED, ABSENT, FAILED
-}
+        ADDED,
+        ABSENT,
+        FAILED
+    }
 
     private final Source archive;
     private final Executor importer;

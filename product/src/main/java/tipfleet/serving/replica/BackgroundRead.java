@@ -1,9 +1,9 @@
 package tipfleet.serving.replica;
 
-import java.util.function.Consumer;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.io.IOException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One read at a time of something that the importer must not wait for. The importer's thread owns it. */

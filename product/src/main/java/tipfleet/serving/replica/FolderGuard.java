@@ -1,20 +1,20 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.history.ArchivedCatalogs;
-import tipfleet.storage.history.ArchivedLog;
-import tipfleet.storage.store.BlockStore;
-import tipfleet.storage.run.Catalog;
-import tipfleet.protocol.chain.Chain;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import tipfleet.protocol.replica.FolderProof;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import tipfleet.storage.archive.ObjectStore;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.replica.FolderProof;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.store.BlockStore;
 
 /**
  * Keeps a store out of use until a {@link FolderProof} holds. A replica whose folder is not the fleet's starts again on what is
@@ -94,9 +94,12 @@ final class FolderGuard {
             }
             case FolderProof.Needs(long sequence) -> {
                 log.read(sequence, granted);
-                trouble = log.trouble() == null ? null : "cannot tell whether its folder is of this history: " + log.trouble();
+                trouble = log.trouble() == null
+                        ? null
+                        : "cannot tell whether its folder is of this history: " + log.trouble();
             }
-            case FolderProof.Differs(long soundCount) when soundCount == 0 && hasSealed -> {
+            case FolderProof.Differs(long soundCount)
+            when soundCount == 0 && hasSealed -> {
                 rebuildable.start(() -> catalogToStartFrom(granted));
                 trouble = rebuildable.trouble() == null
                         ? LOST
@@ -112,7 +115,8 @@ final class FolderGuard {
         ArchivedLog entries = new ArchivedLog(archive, chain);
         Settled top = catalog.top();
         if (top != null && !entries.from(top.sequence()).contains(top)) {
-            throw new IOException("the archive has sealed block " + top.block() + ", which the coordinator has not settled");
+            throw new IOException(
+                    "the archive has sealed block " + top.block() + ", which the coordinator has not settled");
         }
         entries.forEach(catalog.settledCount(), chain.settledCount(), _ -> {});
         return catalog;

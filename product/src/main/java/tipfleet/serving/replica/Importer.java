@@ -1,8 +1,5 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.archive.ObjectStore;
-import tipfleet.protocol.chain.StampedChain;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +18,7 @@ import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.Holdings;
@@ -29,6 +27,7 @@ import tipfleet.protocol.replica.StoreContents;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Inventory;
@@ -112,7 +111,7 @@ final class Importer implements AutoCloseable {
             ImportStalls stalls,
             ImportPlan.Limits limits,
             Consumer<Progress> onProgress,
- FolderGuard.Restart restart) {
+            FolderGuard.Restart restart) {
         this.store = store;
         this.chainFile = chainFile;
         this.limits = limits;
@@ -195,13 +194,16 @@ final class Importer implements AutoCloseable {
             plan(newest.chain());
         } else {
             settleLoop.offer(List.of());
-            onProgress.accept(new Progress(newest.chain(), null, store.settledCount(), 0, 0, List.of(), guard.trouble()));
+            onProgress.accept(
+                    new Progress(newest.chain(), null, store.settledCount(), 0, 0, List.of(), guard.trouble()));
         }
     }
 
     private void pageArrived(List<Settled> page) {
         guard.learn(page);
-        unapplied = guard.provedBy() == null ? List.of() : Stream.concat(unapplied.stream(), page.stream()).toList();
+        unapplied = guard.provedBy() == null
+                ? List.of()
+                : Stream.concat(unapplied.stream(), page.stream()).toList();
     }
 
     private void plan(Chain planned) {
@@ -213,7 +215,7 @@ final class Importer implements AutoCloseable {
                 inventory.damaged(),
                 chainFile.stored(),
                 inventory.sealedCount(),
- inventory.released());
+                inventory.released());
         ImportPlan plan = ImportPlan.of(planned, contents, limits.within(inventory.roomBytes()));
         unapplied = plan.unapplied();
         if (contents.applied() == 0) {
@@ -250,7 +252,7 @@ final class Importer implements AutoCloseable {
                 contents.applied(),
                 plan.retainedBytes(),
                 contents.owed().size(),
- archiveFetcher.lost().stream().map(BlockInfo::hash).toList(),
+                archiveFetcher.lost().stream().map(BlockInfo::hash).toList(),
                 trouble));
     }
 
@@ -285,7 +287,8 @@ final class Importer implements AutoCloseable {
     private List<Settled> ready(List<Settled> applicable, StoreContents contents) {
         List<Settled> entries = new ArrayList<>();
         for (Settled entry : applicable) {
-            boolean needless = entry.abandoned() && (contents.released().contains(entry.block()) || fetcher.overdue(entry.block()));
+            boolean needless = entry.abandoned()
+                    && (contents.released().contains(entry.block()) || fetcher.overdue(entry.block()));
             if (!needless && !contents.files().contains(entry.block())) {
                 break;
             }

@@ -1,23 +1,23 @@
 package tipfleet.serving.replica;
 
-import tipfleet.runtime.net.ApiClient;
-import tipfleet.runtime.net.ApiException;
-import tipfleet.storage.history.ArchivedCatalogs;
-import tipfleet.storage.history.ArchivedLog;
-import java.util.ArrayList;
-import tipfleet.protocol.chain.Chain;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import tipfleet.runtime.net.Network;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tipfleet.storage.archive.ObjectStore;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Settled;
-import java.util.concurrent.ThreadLocalRandom;
-import java.io.UncheckedIOException;
+import tipfleet.runtime.net.ApiClient;
+import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.Network;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
 
 /**
  * Reads the entries of the settled log that the chain has forgotten: from peers, and from the archive while they fail. The
@@ -66,7 +66,9 @@ final class LogReader {
     @Nullable
     String trouble() {
         String peerTrouble = peers != null && peers.isEmpty() ? "no peer has the settled log" : fromPeers.trouble();
-        return peerTrouble == null || fromArchive.trouble() == null ? null : peerTrouble + ", and " + fromArchive.trouble();
+        return peerTrouble == null || fromArchive.trouble() == null
+                ? null
+                : peerTrouble + ", and " + fromArchive.trouble();
     }
 
     private void read(long from, BackgroundRead.Call<List<Settled>> archived) {

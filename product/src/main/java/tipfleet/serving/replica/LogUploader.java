@@ -1,16 +1,16 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.store.BlockStore;
-import tipfleet.protocol.chain.Chain;
 import java.io.IOException;
 import java.util.List;
-import tipfleet.protocol.chain.LogPage;
-import tipfleet.storage.history.LogPages;
-import org.jspecify.annotations.Nullable;
-import tipfleet.storage.archive.ObjectStore;
-import tipfleet.protocol.chain.Settled;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.history.LogPages;
 import tipfleet.storage.history.TaskStep;
+import tipfleet.storage.store.BlockStore;
 
 /**
  * Gives the archive the pages that only replicas have: those of the entries that a coordinator of an earlier release forgot before they

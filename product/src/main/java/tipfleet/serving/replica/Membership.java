@@ -1,11 +1,9 @@
 package tipfleet.serving.replica;
 
-import java.util.function.BooleanSupplier;
-
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.roster.Roster;
 import tipfleet.protocol.roster.RosterEntry;

@@ -41,9 +41,9 @@ final class PeerApi {
             call.respondJson(200, store.settled(from, PAGE_ENTRIES));
         });
         server.route("GET", "/v1/stored/*", call -> {
-requireProved(proved);
-describe(call, store, caughtUp.getAsBoolean());
-});
+            requireProved(proved);
+            describe(call, store, caughtUp.getAsBoolean());
+        });
     }
 
     static void addDrillRoutes(ApiServer server, ImportStalls stalls) {
@@ -62,7 +62,8 @@ describe(call, store, caughtUp.getAsBoolean());
 
     private static void requireProved(BooleanSupplier proved) {
         if (!proved.getAsBoolean()) {
-            throw new ApiException(503, "catching_up", "this replica has yet to compare its folder with the fleet's log");
+            throw new ApiException(
+                    503, "catching_up", "this replica has yet to compare its folder with the fleet's log");
         }
     }
 

@@ -1,25 +1,21 @@
 package tipfleet.serving.replica;
 
-import java.util.ArrayList;
-import tipfleet.protocol.chain.Chain;
-import tipfleet.storage.history.Findings;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tipfleet.storage.store.StoreRewind;
-import tipfleet.storage.store.Upkeep;
-
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.protocol.chain.Sources;
 import tipfleet.protocol.chain.StampedChain;
@@ -43,10 +39,13 @@ import tipfleet.serving.http.QueryServer;
 import tipfleet.serving.http.Standby;
 import tipfleet.serving.peer.OwnerSearches;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.history.Findings;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.relay.RelayStorage;
 import tipfleet.storage.store.BlockStore;
+import tipfleet.storage.store.StoreRewind;
 import tipfleet.storage.store.StoreUsage;
+import tipfleet.storage.store.Upkeep;
 
 /** One replica: opens its parts, joins them up, and closes them in an order that fails no request. */
 final class Replica implements AutoCloseable {
@@ -72,7 +71,14 @@ final class Replica implements AutoCloseable {
     /** The first chain with which the folder was found to agree. */
     private volatile @Nullable Chain provedBy;
 
-    private Replica(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, long keptEntries, FolderGuard.Restart restart, Resources parts)
+    private Replica(
+            ReplicaSettings settings,
+            Network network,
+            Archive archive,
+            ReplicaLoops loops,
+            long keptEntries,
+            FolderGuard.Restart restart,
+            Resources parts)
             throws IOException {
         this.settings = settings;
         this.parts = parts;
@@ -106,8 +112,17 @@ final class Replica implements AutoCloseable {
         }
         relay = parts.add(Relay.start(
                 network, Ports.relay(settings.port()), loops.relay().next(), new StoredFiles(store), metrics));
-        importer = parts.add(
-                new Importer(store, upkeep, chainFile, relay, network, archive, stalls, settings.retention(), this::progressed, restart));
+        importer = parts.add(new Importer(
+                store,
+                upkeep,
+                chainFile,
+                relay,
+                network,
+                archive,
+                stalls,
+                settings.retention(),
+                this::progressed,
+                restart));
 
         EventLoop control = loops.control().next();
         ReplicaAddresses addresses =
@@ -138,7 +153,13 @@ final class Replica implements AutoCloseable {
     }
 
     /** Returns once the replica listens. Its store keeps no more than {@code keptEntries} of the settled log. */
-    static Replica start(ReplicaSettings settings, Network network, Archive archive, ReplicaLoops loops, long keptEntries, FolderGuard.Restart restart)
+    static Replica start(
+            ReplicaSettings settings,
+            Network network,
+            Archive archive,
+            ReplicaLoops loops,
+            long keptEntries,
+            FolderGuard.Restart restart)
             throws IOException {
         Resources parts = new Resources();
         try {
@@ -202,7 +223,8 @@ final class Replica implements AutoCloseable {
                 usage.usedBytes(),
                 usage.budgetBytes(),
                 usage.unsealedEntries(),
-                store.counters().archiveReads.sum(), lost);
+                store.counters().archiveReads.sum(),
+                lost);
     }
 
     private final class Wiring implements SessionHost.Listener {

@@ -1,11 +1,11 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.archive.Archive;
 import java.io.IOException;
-import tipfleet.runtime.os.Lifecycle;
-import tipfleet.runtime.net.Network;
-import org.jspecify.annotations.Nullable;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import tipfleet.runtime.net.Network;
+import tipfleet.runtime.os.Lifecycle;
+import tipfleet.storage.archive.Archive;
 
 /** A replica that starts again within its process whenever its {@link FolderGuard} asks, since nothing else may restart it. */
 public final class RestartingReplica implements AutoCloseable {

@@ -110,7 +110,7 @@ final class UpkeepThreads implements AutoCloseable {
                 return step;
             } catch (IOException | HistoryUnavailableException e) {
                 if (!closed && (!failing || System.nanoTime() - loggedNanos > REMINDER_NANOS)) {
- loggedNanos = System.nanoTime();
+                    loggedNanos = System.nanoTime();
                     LOG.warn("{}: history's task `{}` fails, and will be retried: {}", id, task.name(), e.getMessage());
                 }
                 failing = true;

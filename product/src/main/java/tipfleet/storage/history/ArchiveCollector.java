@@ -37,7 +37,12 @@ final class ArchiveCollector {
     private List<SortedRun> lasting = List.of();
     private @Nullable String listedTo;
 
-    ArchiveCollector(ObjectStore archive, ArchivedRuns runs, ArchivedCatalogs catalogs, HistoryTiming timing, HistoryCounters counters) {
+    ArchiveCollector(
+            ObjectStore archive,
+            ArchivedRuns runs,
+            ArchivedCatalogs catalogs,
+            HistoryTiming timing,
+            HistoryCounters counters) {
         this.archive = archive;
         this.runs = runs;
         this.catalogs = catalogs;

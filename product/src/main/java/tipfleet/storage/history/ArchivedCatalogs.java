@@ -1,16 +1,13 @@
 package tipfleet.storage.history;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,7 +146,10 @@ public final class ArchivedCatalogs {
             Map<String, Catalog> sound = read(listed, alreadyRead);
             lastRead = sound;
             Catalog archived = join(sound.values());
-            note(Shortfall.of(known, archived, listed.isEmpty() ? 0 : settledCount(listed.getFirst().key())));
+            note(Shortfall.of(
+                    known,
+                    archived,
+                    listed.isEmpty() ? 0 : settledCount(listed.getFirst().key())));
             if (sound.isEmpty() && !listed.isEmpty() && known.top() == null) {
                 throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
             }

@@ -154,7 +154,8 @@ final class LocalRuns implements AutoCloseable {
         DurableFiles.sync(file);
         synchronized (this) {
             if (!has(part)) {
-                Path path = DurableFiles.createDirectories(folder).resolve(part.run().name() + "." + part.index());
+                Path path = DurableFiles.createDirectories(folder)
+                        .resolve(part.run().name() + "." + part.index());
                 long size = Files.size(file);
                 Files.move(file, path, StandardCopyOption.ATOMIC_MOVE);
                 register(new LocalPart(part, path, size));

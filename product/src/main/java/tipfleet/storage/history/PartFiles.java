@@ -1,7 +1,5 @@
 package tipfleet.storage.history;
 
-import tipfleet.runtime.os.DurableFiles;
-
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Checksum;
 import tipfleet.storage.run.DutyCycle;

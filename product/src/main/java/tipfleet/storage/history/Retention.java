@@ -150,8 +150,10 @@ final class Retention {
         List<Ranked> worstFirst = local.parts().stream()
                 .filter(held -> owed == null || !owed.concerns(held.part().run()))
                 .map(held -> new Ranked(held, tier(held.part())))
-                // Evicting a block file takes its record, and must work while the archive is away. So the files go first.
-                .filter(each -> each.tier() != EVERYONE || each.held().part().run().kind() != RunKind.BLOCKS)
+                // Evicting a block file takes its record, and must work while the archive is away. So the files go
+                // first.
+                .filter(each ->
+                        each.tier() != EVERYONE || each.held().part().run().kind() != RunKind.BLOCKS)
                 .sorted(Comparator.comparingInt((Ranked each) -> -each.tier())
                         .thenComparingLong(each -> each.held().part().run().last()))
                 .toList();

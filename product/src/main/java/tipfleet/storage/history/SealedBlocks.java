@@ -1,8 +1,7 @@
 package tipfleet.storage.history;
 
-import java.util.List;
-
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.run.SegmentCutter;

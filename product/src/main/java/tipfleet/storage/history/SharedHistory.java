@@ -1,7 +1,5 @@
 package tipfleet.storage.history;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +8,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.Archive;
@@ -89,13 +88,7 @@ public final class SharedHistory implements AutoCloseable {
                 retention::isOutgrown);
         PartRebuilder rebuilder = new PartRebuilder(policy, host.sealed(), files, timing);
         repair = new ShortfallRepair(tools, host.sealed(), rebuilder, counters);
-        scrubber = new ArchiveScrubber(
-                tools,
-                host.sealed(),
-                rebuilder,
-                counters,
-                catalog,
-                this::duties);
+        scrubber = new ArchiveScrubber(tools, host.sealed(), rebuilder, counters, catalog, this::duties);
         collector = new ArchiveCollector(archive, archived, catalogs, timing, counters);
     }
 
@@ -190,7 +183,9 @@ public final class SharedHistory implements AutoCloseable {
 
     /** The room that sealed blocks may be downloaded into. */
     public long roomForBlocks(long cachedBytes) {
-        return duties.isActive() && retention.wantsEverything() && retention.hasRecentRecords() ? retention.refillLimit() - cachedBytes : 0;
+        return duties.isActive() && retention.wantsEverything() && retention.hasRecentRecords()
+                ? retention.refillLimit() - cachedBytes
+                : 0;
     }
 
     /** Deletes what a new catalog has made needless. */

@@ -1,8 +1,8 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.run.Catalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
@@ -22,10 +22,7 @@ record Shortfall(Catalog known, Catalog archived, long blocksFrom) {
 
     /** The runs that the archive may lack. */
     List<SortedRun> runs() {
-        return known.runs().stream()
-                .map(SizedRun::run)
-                .filter(this::concerns)
-                .toList();
+        return known.runs().stream().map(SizedRun::run).filter(this::concerns).toList();
     }
 
     boolean concerns(SortedRun run) {

@@ -1,17 +1,17 @@
 package tipfleet.storage.history;
 
-import java.util.ArrayList;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.storage.run.Catalog;
-import java.util.Collections;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
-import java.util.Set;
 import tipfleet.storage.run.SortedRun;
 
 /**
@@ -73,13 +73,18 @@ final class ShortfallRepair {
 
     private void uploadOwnCopies(Shortfall owed) throws IOException {
         for (SortedRun run : owed.runs()) {
-            List<Part> held = missingParts(run).stream().filter(tools.local()::has).toList();
-            Parallel.map(held, CALLS_AT_ONCE, part -> count(tools.files().uploadCached(part, owed.known().shards())));
+            List<Part> held =
+                    missingParts(run).stream().filter(tools.local()::has).toList();
+            Parallel.map(
+                    held,
+                    CALLS_AT_ONCE,
+                    part -> count(tools.files().uploadCached(part, owed.known().shards())));
         }
         List<Long> heights = new ArrayList<>(blocks.cachedHeights(owed.blocksFrom()));
         // Replicas have much the same blocks, and in this way they share the uploads.
         Collections.shuffle(heights);
-        Parallel.map(heights, CALLS_AT_ONCE, height -> count(blocks.checkArchived(blocks.at(height)) == CopyHealth.MENDED));
+        Parallel.map(
+                heights, CALLS_AT_ONCE, height -> count(blocks.checkArchived(blocks.at(height)) == CopyHealth.MENDED));
     }
 
     private TaskStep survey(Duties duties) throws IOException {
@@ -109,7 +114,8 @@ final class ShortfallRepair {
     }
 
     private long missingBlocks(Shortfall present) throws IOException {
-        List<Long> heights = LongStream.rangeClosed(present.blocksFrom(), present.known().topHeight())
+        List<Long> heights = LongStream.rangeClosed(
+                        present.blocksFrom(), present.known().topHeight())
                 .boxed()
                 .toList();
         return Collections.frequency(Parallel.map(heights, CALLS_AT_ONCE, this::isArchived), false);

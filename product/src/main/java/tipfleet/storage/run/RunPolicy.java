@@ -132,7 +132,8 @@ public record RunPolicy(
                 .mapToLong(block -> block.header().transactionCount())
                 .sum();
         long bodies = Math.min(segment.bytes(), 400 * transactions);
-        // What usual transactions do not account for may all be transfers, whose parties' entries take under half as much.
+        // What usual transactions do not account for may all be transfers, whose parties' entries take under half as
+        // much.
         long transfers = Math.max(0, segment.bytes() - 1_500 * transactions) / 2;
         return switch (kind) {
             case BLOCKS -> 400L * segment.entries().size();

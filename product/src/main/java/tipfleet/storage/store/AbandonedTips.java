@@ -1,16 +1,16 @@
 package tipfleet.storage.store;
 
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.DiskBudget;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import tipfleet.protocol.chain.Settled;
-import java.util.stream.Stream;
 import tipfleet.storage.history.TaskStep;
 
 /**
@@ -31,7 +31,7 @@ final class AbandonedTips {
     private volatile List<BlockInfo> unsettled = List.of();
 
     AbandonedTips(WindowKeeper keeper, BlockUploader uploader, DiskBudget budget, LongSupplier clock) {
- this.clock = clock;
+        this.clock = clock;
         this.keeper = keeper;
         this.uploader = uploader;
         this.budget = budget;
@@ -47,7 +47,9 @@ final class AbandonedTips {
         // In this order, a block that is settling is in one list or the other.
         List<BlockInfo> watched = unsettled;
         List<BlockInfo> all = Stream.concat(
-                        keeper.window().settled().stream().filter(Settled::abandoned).map(Settled::block),
+                        keeper.window().settled().stream()
+                                .filter(Settled::abandoned)
+                                .map(Settled::block),
                         watched.stream())
                 .distinct()
                 .toList();
@@ -57,7 +59,10 @@ final class AbandonedTips {
         all.forEach(block -> firstSeenNanos.putIfAbsent(block, now));
         List<BlockInfo> kept =
                 all.stream().filter(block -> !keeper.released().contains(block)).toList();
-        if (kept.stream().mapToLong(block -> DiskBudget.onDisk(block.sizeBytes())).sum() > budget.limitBytes() / BUDGET_SHARE) {
+        if (kept.stream()
+                        .mapToLong(block -> DiskBudget.onDisk(block.sizeBytes()))
+                        .sum()
+                > budget.limitBytes() / BUDGET_SHARE) {
             for (BlockInfo block : kept) {
                 if (now - firstSeenNanos.getOrDefault(block, now) >= LEAST_AGE_NANOS && isArchived(block)) {
                     keeper.release(block);

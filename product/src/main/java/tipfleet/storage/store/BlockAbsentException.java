@@ -1,7 +1,7 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.archive.ArchiveAwayException;
 import org.jspecify.annotations.Nullable;
+import tipfleet.storage.archive.ArchiveAwayException;
 
 /** The archive answered, and has no sound copy of a block. */
 public final class BlockAbsentException extends ArchiveAwayException {

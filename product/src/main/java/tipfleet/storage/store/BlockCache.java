@@ -1,7 +1,5 @@
 package tipfleet.storage.store;
 
-import java.util.stream.LongStream;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -10,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.Resources;
@@ -56,7 +55,7 @@ final class BlockCache implements SealedBlocks {
             SealedState before = sealed.get();
             try {
                 while (!sealed.get().cached().isEmpty()
-&& sealed.get().cached().getFirst().first() < belowHeight
+                        && sealed.get().cached().getFirst().first() < belowHeight
                         && before.cachedBytes() - sealed.get().cachedBytes() < bytes) {
                     BlockInfo oldest = at(sealed.get().cached().getFirst().first());
                     sealed.set(sealed.get().minus(oldest));
@@ -131,7 +130,8 @@ final class BlockCache implements SealedBlocks {
     @Override
     public List<Long> cachedHeights(long from) {
         return sealed.get().cached().stream()
-                .flatMap(range -> LongStream.rangeClosed(Math.max(from, range.first()), range.last()).boxed())
+                .flatMap(range -> LongStream.rangeClosed(Math.max(from, range.first()), range.last())
+                        .boxed())
                 .toList();
     }
 

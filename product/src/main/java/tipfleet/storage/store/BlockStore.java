@@ -1,16 +1,14 @@
 package tipfleet.storage.store;
 
-import java.util.Set;
-
-import java.util.stream.Stream;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
@@ -95,7 +93,8 @@ public final class BlockStore implements AutoCloseable {
         sealed = new SealedHistory(
                 history, sealedFile, files, new EvictedMembers(members, sealedFile, counters.archiveReads));
         archiver = new Archiver(history, settler, settings.policy(), budget, settings.timing());
-        AbandonedTips abandoned = new AbandonedTips(keeper, uploader, budget, settings.timing().clock());
+        AbandonedTips abandoned =
+                new AbandonedTips(keeper, uploader, budget, settings.timing().clock());
         upkeep = new Upkeep(history, archiver, cache, uploader, abandoned, budget, keeper, files, counters);
         scrubber = new Scrubber(keeper, cache, files);
         budget.count(
@@ -236,7 +235,7 @@ public final class BlockStore implements AutoCloseable {
                 window.catalog().settledCount(),
                 archiver.isWarming(),
                 Set.copyOf(keeper.released()),
- budget.roomForBlocks() - keeper.settledBytes() - retired.bytes());
+                budget.roomForBlocks() - keeper.settledBytes() - retired.bytes());
     }
 
     public StoreUsage usage() {
@@ -319,7 +318,8 @@ public final class BlockStore implements AutoCloseable {
     /** The entries that can be compared with another log: the last sealed one, if any, and all that follow. */
     public List<Settled> comparableEntries() {
         Window window = keeper.window();
-        return Stream.concat(Stream.ofNullable(window.catalog().top()), window.settled().stream()).toList();
+        return Stream.concat(Stream.ofNullable(window.catalog().top()), window.settled().stream())
+                .toList();
     }
 
     /** Does one step of loading the window after a start. Returns false when that is done, or needs a damaged block. */

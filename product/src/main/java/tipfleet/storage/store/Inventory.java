@@ -1,8 +1,7 @@
 package tipfleet.storage.store;
 
-import java.util.Set;
-
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 
@@ -28,5 +27,5 @@ public record Inventory(
         boolean recovering,
         long sealedCount,
         boolean warming,
- Set<BlockInfo> released,
- long roomBytes) {}
+        Set<BlockInfo> released,
+        long roomBytes) {}

@@ -1,7 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.blockfile.DamagedFileException;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +13,7 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.HistoryCounters;
 
@@ -69,9 +68,7 @@ final class Staging {
     }
 
     Download download(BlockInfo block) throws IOException {
-        Download download = new Download(
-                newFile("block"),
-                budget.reserveBlock(block.sizeBytes()));
+        Download download = new Download(newFile("block"), budget.reserveBlock(block.sizeBytes()));
         try {
             fetch(block, download.path());
             DurableFiles.sync(download.path());
@@ -88,7 +85,9 @@ final class Staging {
         try {
             found = archive.download(block, target, DOWNLOAD_TIMEOUT);
         } catch (ArchiveAwayException e) {
-            throw e.getCause() instanceof DamagedFileException ? new BlockAbsentException(String.valueOf(e.getMessage()), e.getCause()) : e;
+            throw e.getCause() instanceof DamagedFileException
+                    ? new BlockAbsentException(String.valueOf(e.getMessage()), e.getCause())
+                    : e;
         }
         if (!found) {
             throw new BlockAbsentException("the archive lacks block " + block, null);

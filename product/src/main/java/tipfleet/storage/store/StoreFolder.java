@@ -97,7 +97,9 @@ record StoreFolder(Path root) {
     /** The block that a file's name stands for, if any. */
     static @Nullable Hash hashOf(Path file) {
         String name = file.getFileName().toString();
-        return name.matches("0x[0-9a-f]{64}(\\.[0-9]+)?\\.block") ? Hash.parse(name.substring(0, name.indexOf('.'))) : null;
+        return name.matches("0x[0-9a-f]{64}(\\.[0-9]+)?\\.block")
+                ? Hash.parse(name.substring(0, name.indexOf('.')))
+                : null;
     }
 
     static List<Path> list(Path folder) throws IOException {

@@ -1,14 +1,14 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.archive.ArchivedBlocks;
-import java.util.ArrayList;
-import tipfleet.runtime.os.DurableFiles;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import tipfleet.storage.archive.ObjectStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import tipfleet.protocol.chain.Settled;
+import tipfleet.runtime.os.DurableFiles;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ObjectStore;
 
 /** Takes a closed store back to before entries that the fleet has lost. It deletes no block file. */
 public final class StoreRewind {

@@ -73,7 +73,7 @@ public final class Upkeep {
                 new Task("merge", history::merge),
                 new Task("refill", this::refill),
                 new Task("upload", this::upload),
- new Task("release", abandoned::step),
+                new Task("release", abandoned::step),
                 new Task("collect", history::collect));
     }
 
@@ -121,7 +121,9 @@ public final class Upkeep {
     private TaskStep upload() throws IOException {
         Window window = keeper.window();
         List<BlockInfo> here = Stream.concat(
-                        window.settled().stream().filter(entry -> !keeper.isReleased(entry)).map(Settled::block),
+                        window.settled().stream()
+                                .filter(entry -> !keeper.isReleased(entry))
+                                .map(Settled::block),
                         served.stream().filter(block -> window.unsettled().containsKey(block.hash())))
                 .filter(block -> !files.isDamaged(block.hash()))
                 .toList();

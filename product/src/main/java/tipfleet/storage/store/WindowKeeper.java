@@ -1,11 +1,9 @@
 package tipfleet.storage.store;
 
-import java.util.Collection;
-import java.util.Collections;
-import java.util.stream.Stream;
-
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +15,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
@@ -70,7 +69,8 @@ final class WindowKeeper implements AutoCloseable {
 
     /** The room that the files of its settled entries take. */
     long settledBytes() {
-        return onDisk(window.settled().stream().filter(entry -> !isReleased(entry)).map(Settled::block));
+        return onDisk(
+                window.settled().stream().filter(entry -> !isReleased(entry)).map(Settled::block));
     }
 
     Set<BlockInfo> released() {

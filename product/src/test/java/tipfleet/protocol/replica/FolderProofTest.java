@@ -1,23 +1,25 @@
 package tipfleet.protocol.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import tipfleet.protocol.ledger.BlockHeader;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Finality;
-import tipfleet.protocol.ledger.Hash;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import tipfleet.protocol.chain.Settled;
-import org.junit.jupiter.api.Test;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 
 /** A site runs in generation 1, and is restored from a backup that has 20 settled entries. */
 class FolderProofTest {
     private static final int BACKED_UP = 20;
 
-    private final History backup = new History(Chain.EMPTY, List.of()).inGeneration(1).grow(BACKED_UP + 1, 0);
+    private final History backup =
+            new History(Chain.EMPTY, List.of()).inGeneration(1).grow(BACKED_UP + 1, 0);
 
     @Test
     void aFolderThatMissedAFoundingWhichLostNothingNeedsOnlyItsLastEntryCompared() {
@@ -106,8 +108,10 @@ class FolderProofTest {
             Set<Settled> entries = new LinkedHashSet<>(log);
             for (int i = 0; i < blocks; i++) {
                 long height = grown.head() == null ? 0 : grown.head().height() + 1;
-                BlockHeader header = new BlockHeader(height, new Hash(height + 1, 0, 0, 0), new Hash(height, 0, 0, 0), 0, 0);
-                grown = grown.apply(new ChainEvent.BlockRegistered(new BlockInfo(header, 100, new Hash(height, content, 0, 0)), Finality.NONE));
+                BlockHeader header =
+                        new BlockHeader(height, new Hash(height + 1, 0, 0, 0), new Hash(height, 0, 0, 0), 0, 0);
+                grown = grown.apply(new ChainEvent.BlockRegistered(
+                        new BlockInfo(header, 100, new Hash(height, content, 0, 0)), Finality.NONE));
                 grown = grown.apply(grown.moveTip(header.hash(), 1, grown.settledCount()));
                 entries.addAll(grown.recentSettled());
             }

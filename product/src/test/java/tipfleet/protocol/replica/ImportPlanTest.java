@@ -206,14 +206,17 @@ class ImportPlanTest {
         chain.serve(chain.add(first, 2));
         List<Settled> lost = List.of(new Settled(0, chain.block(10, first.parent()), false));
 
-        ImportPlan plan = ImportPlan.of(chain.get(), new StoreContents(0, lost, Set.of(), List.of(), chain.get()), LIMITS);
+        ImportPlan plan =
+                ImportPlan.of(chain.get(), new StoreContents(0, lost, Set.of(), List.of(), chain.get()), LIMITS);
 
         assertThat(plan.unapplied()).isEqualTo(chain.get().recentSettled());
     }
 
     private ImportPlan releasing(BlockInfo released, BlockInfo... files) {
         return ImportPlan.of(
-                chain.get(), new StoreContents(0, List.of(), Set.of(files), List.of(), chain.get(), 0, Set.of(released)), LIMITS);
+                chain.get(),
+                new StoreContents(0, List.of(), Set.of(files), List.of(), chain.get(), 0, Set.of(released)),
+                LIMITS);
     }
 
     private ImportPlan plan(BlockInfo... files) {

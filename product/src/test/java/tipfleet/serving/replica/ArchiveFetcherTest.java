@@ -1,8 +1,5 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.archive.ArchiveAwayException;
-import tipfleet.storage.store.BlockAbsentException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +9,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.store.BlockAbsentException;
 
 class ArchiveFetcherTest {
     private static final long SECOND = 1_000_000_000;
@@ -27,7 +26,9 @@ class ArchiveFetcherTest {
         List<BlockInfo> wanted = missing.subList(0, 2);
         ArchiveFetcher failing = new ArchiveFetcher(
                 block -> {
-                    throw block.height() == 0 ? new BlockAbsentException("none", null) : new ArchiveAwayException("away");
+                    throw block.height() == 0
+                            ? new BlockAbsentException("none", null)
+                            : new ArchiveAwayException("away");
                 },
                 outcomes::add,
                 0);

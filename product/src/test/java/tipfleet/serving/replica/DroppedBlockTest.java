@@ -1,12 +1,5 @@
 package tipfleet.serving.replica;
 
-import tipfleet.storage.archive.Archive;
-import java.util.concurrent.CopyOnWriteArrayList;
-import tipfleet.protocol.chain.Peer;
-import tipfleet.protocol.chain.Sources;
-import tipfleet.protocol.chain.StampedChain;
-import tipfleet.storage.history.TaskStep;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.GrowingChain;
+import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.StampedChain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.replica.ImportPlan;
 import tipfleet.runtime.net.ApiClient;
@@ -33,9 +30,11 @@ import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.history.PeerSearch;
+import tipfleet.storage.history.TaskStep;
 import tipfleet.storage.relay.Relay;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
@@ -164,7 +163,8 @@ class DroppedBlockTest {
         assertThatThrownBy(() -> ask(server, served)).isInstanceOf(ApiException.class);
         try (ApiClient api = network.apiClient()) {
             Peer peer = new Peer("replica", server.endpoint(), server.endpoint());
-            assertThatThrownBy(() -> PeerApi.settled(api, peer, 0, Duration.ofMinutes(1))).isInstanceOf(ApiException.class);
+            assertThatThrownBy(() -> PeerApi.settled(api, peer, 0, Duration.ofMinutes(1)))
+                    .isInstanceOf(ApiException.class);
         }
     }
 
@@ -223,6 +223,7 @@ class DroppedBlockTest {
                 archive,
                 new ImportStalls(null),
                 ImportPlan.Limits.DEFAULT,
-                progress::set, restarts::add));
+                progress::set,
+                restarts::add));
     }
 }

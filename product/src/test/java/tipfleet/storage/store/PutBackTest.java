@@ -1,27 +1,28 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import tipfleet.storage.archive.ArchivedBlocks;
-import tipfleet.storage.history.ArchivedCatalogs;
-import tipfleet.storage.archive.Archives;
-import org.junit.jupiter.api.BeforeEach;
-import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.storage.run.Catalog;
-import java.nio.file.Files;
-import tipfleet.runtime.os.Folders;
-import java.util.HashMap;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import tipfleet.storage.run.RunKind;
 import java.util.Set;
-import tipfleet.protocol.chain.Settled;
-import tipfleet.storage.run.SortedRun;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.SortedRun;
 
 /** The archive is lost and a backup takes its place, or its catalog is damaged, while the replicas keep their folders. */
 class PutBackTest {
@@ -96,14 +97,23 @@ class PutBackTest {
         fleet.grow(6);
         fleet.rest();
 
-        assertThat(fleet.stores.values().stream().mapToLong(store -> store.counters().archiveLost.sum()).sum()).isPositive();
-        assertThat(new ArchivedCatalogs(fleet.archive).read().topHeight()).isGreaterThan(fleet.chain.get(33).height());
+        assertThat(fleet.stores.values().stream()
+                        .mapToLong(store -> store.counters().archiveLost.sum())
+                        .sum())
+                .isPositive();
+        assertThat(new ArchivedCatalogs(fleet.archive).read().topHeight())
+                .isGreaterThan(fleet.chain.get(33).height());
     }
 
     @Test
     void theBackupsRunsStayWhileTheirReplacementLacksAPart() throws IOException {
-        SortedRun wide = new ArchivedCatalogs(fleet.archive).read().runs(RunKind.BLOCKS).getFirst().run();
-        List<String> narrow = backup.keySet().stream().filter(key -> key.contains("/BLOCKS-")).toList();
+        SortedRun wide = new ArchivedCatalogs(fleet.archive)
+                .read()
+                .runs(RunKind.BLOCKS)
+                .getFirst()
+                .run();
+        List<String> narrow =
+                backup.keySet().stream().filter(key -> key.contains("/BLOCKS-")).toList();
         for (String key : narrow) {
             fleet.bucket.put(key, backup.get(key), Archives.TIMEOUT);
         }
@@ -151,8 +161,10 @@ class PutBackTest {
             }
             Stores.work(store);
         }
-        for (Settled entry : fleet.log.stream().filter(each -> !each.abandoned()).toList()) {
-            assertThat(new ArchivedBlocks(fleet.archive).has(entry.block(), Archives.TIMEOUT)).isTrue();
+        for (Settled entry :
+                fleet.log.stream().filter(each -> !each.abandoned()).toList()) {
+            assertThat(new ArchivedBlocks(fleet.archive).has(entry.block(), Archives.TIMEOUT))
+                    .isTrue();
         }
     }
 
@@ -168,6 +180,8 @@ class PutBackTest {
         fleet.wipe(ID);
         fleet.rest();
         assertThat(fleet.refusals(ID)).isZero();
-        assertThat(BlockExport.from(null, fleet.archive).chain(fleet.chain.get(33).hash())).hasSize(34);
+        assertThat(BlockExport.from(null, fleet.archive)
+                        .chain(fleet.chain.get(33).hash()))
+                .hasSize(34);
     }
 }

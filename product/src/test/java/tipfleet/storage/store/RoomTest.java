@@ -1,34 +1,36 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import tipfleet.storage.archive.Archive;
-import tipfleet.storage.history.ArchivedCatalogs;
-import tipfleet.storage.archive.Archives;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.testing.CrashableDisk;
-import java.time.Duration;
-import tipfleet.storage.archive.FakeObjectStore;
-import tipfleet.runtime.os.Folders;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.storage.history.HistoryTiming;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import tipfleet.protocol.shard.Shards;
+import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.RandomBlocks;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.HistoryTiming;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Segment;
-import tipfleet.protocol.chain.Settled;
-import tipfleet.protocol.shard.Shards;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.testing.CrashableDisk;
 
 /** Nothing but the blocks that the archive lacks may take the room that the tip needs. */
 class RoomTest {
@@ -79,8 +81,10 @@ class RoomTest {
                 }
             }
 
-            assertThat(new ArchivedCatalogs(archive).read().runs(RunKind.BLOCKS).getFirst().run().last()).isEqualTo(4_095);
-            assertThat(store.usage().runBytes()).isLessThan(budget / 8);
+            SizedRun wide =
+                    new ArchivedCatalogs(archive).read().runs(RunKind.BLOCKS).getFirst();
+            assertThat(wide.run().last()).isEqualTo(4_095);
+            assertThat(store.usage().runBytes()).isLessThan(wide.bytes());
         }
     }
 
@@ -106,7 +110,12 @@ class RoomTest {
     void aSegmentOfTransfersIsPlannedInPartsOfTheUsualSize() {
         List<Settled> entries = LongStream.range(0, 32)
                 .mapToObj(i -> new Settled(
-                        i, new BlockInfo(new BlockHeader(i, new Hash(i, 0, 0, 0), Stores.ORIGIN, 0, 800), 5_900_000, Stores.ORIGIN), false))
+                        i,
+                        new BlockInfo(
+                                new BlockHeader(i, new Hash(i, 0, 0, 0), Stores.ORIGIN, 0, 800),
+                                5_900_000,
+                                Stores.ORIGIN),
+                        false))
                 .toList();
         long historyBytes = 77_000_000;
 
@@ -117,7 +126,8 @@ class RoomTest {
 
     private BlockStore open(long budget, RunPolicy policy) throws IOException {
         HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofDays(100), false);
-        return Stores.open(new CrashableDisk(data).root(), new StoreSettings(budget, 0, 8, 0, policy, timing), archive, () -> {});
+        return Stores.open(
+                new CrashableDisk(data).root(), new StoreSettings(budget, 0, 8, 0, policy, timing), archive, () -> {});
     }
 
     private void work(BlockStore store) {
