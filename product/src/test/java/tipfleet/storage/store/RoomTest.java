@@ -25,12 +25,14 @@ import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.history.HistoryTiming;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Segment;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.testing.CrashableDisk;
+import tipfleet.testing.KnownIssue;
 
 /** Nothing but the blocks that the archive lacks may take the room that the tip needs. */
 class RoomTest {
@@ -85,6 +87,24 @@ class RoomTest {
                     new ArchivedCatalogs(archive).read().runs(RunKind.BLOCKS).getFirst();
             assertThat(wide.run().last()).isEqualTo(4_095);
             assertThat(store.usage().runBytes()).isLessThan(wide.bytes());
+        }
+    }
+
+    @Test
+    void withTheArchiveAwayABudgetThatIsFullOfUnsealedBlocksStopsImports() throws IOException {
+        try (BlockStore store = open(6 << 20, Stores.TINY.policy())) {
+            bucket.setAway(true);
+            Block block = names.block(0, Stores.ORIGIN, 200);
+            try {
+                for (int i = 0; i < 100; i++, block = names.child(block, 200)) {
+                    Stores.addAndSettle(store, block, false);
+                    work(store);
+                }
+            } catch (DiskFullException e) {
+                assertThat(e).hasMessageContaining("not sealed in the archive yet");
+            }
+
+            KnownIssue.shows(() -> assertThat(store.settledCount()).isEqualTo(100));
         }
     }
 
