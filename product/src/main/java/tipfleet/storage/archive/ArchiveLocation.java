@@ -1,5 +1,6 @@
 package tipfleet.storage.archive;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,10 +12,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import tipfleet.runtime.os.SetupException;
 
 /**
@@ -98,7 +96,6 @@ public record ArchiveLocation(
         return parts.group(2) == null ? "" : parts.group(2);
     }
 
-    /** The file is read again whenever it changes, so its keys rotate on a running node. */
     private AwsCredentialsProvider credentials() {
         if (credentialsFile != null && !Files.isReadable(Path.of(credentialsFile))) {
             throw new SetupException("cannot read --archive-credentials " + credentialsFile);
@@ -106,14 +103,10 @@ public record ArchiveLocation(
         try {
             AwsCredentialsProvider provider = credentialsFile == null
                     ? EnvironmentVariableCredentialsProvider.create()
-                    : ProfileCredentialsProvider.builder()
-                            .profileFile(ProfileFileSupplier.reloadWhenModified(
-                                    Path.of(credentialsFile), ProfileFile.Type.CREDENTIALS))
-                            .build();
+                    : new KeyFile(Path.of(credentialsFile), System::nanoTime);
             provider.resolveCredentials();
             return provider;
-        } catch (SdkException | IllegalArgumentException | IllegalStateException e) {
-            // Not the SDK's own message, which may quote a line of the file.
+        } catch (SdkException | IOException e) {
             throw new SetupException(
                     "the archive " + place + " needs keys: set AWS_ACCESS_KEY_ID and"
                             + " AWS_SECRET_ACCESS_KEY, or give --archive-credentials a file with a [default] profile that has"

@@ -1,0 +1,11 @@
+# One mistyped character in the archive's key file ended every replica and feed
+
+Found by a model that tested backups. A half-written file did the same.
+
+**Cause.** The SDK parsed the file while a request was being signed, and threw an exception that nothing expected.
+
+**Fix.** `KeyFile` reads and parses the file itself, keeps the last good keys, and logs a bad file once without quoting it. A bad file at the start is still a wrong setting.
+
+**Cost.** None beyond [reading it each second](bug-backup-older-key-file-ignored.md).
+
+**Test.** `KeyFileTest.theOldKeysStayUntilABadFileIsMendedAndNoMessageQuotesIt`.
