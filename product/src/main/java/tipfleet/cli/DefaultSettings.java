@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
@@ -56,13 +57,21 @@ final class DefaultSettings implements IDefaultValueProvider {
         }
         Map<String, String> settings = files.computeIfAbsent(name, _ -> read(name, command));
         for (String key : settings.keySet()) {
-            if (command.findOption("--" + key) == null) {
+            if (command.findOption("--" + key) == null && !isForFollow(key, command)) {
                 throw new ParameterException(
                         command.commandLine(),
                         "%s sets '%s', but `%s` has no such option".formatted(name, key, command.qualifiedName()));
             }
         }
         return settings;
+    }
+
+    /** The publisher's file is for both commands. */
+    private static boolean isForFollow(String key, CommandSpec command) {
+        return command.userObject() instanceof PublishCommand
+                && CommandSpec.forAnnotatedObject(new FollowCommand(), CommandLine.defaultFactory())
+                                .findOption("--" + key)
+                        != null;
     }
 
     private static Map<String, String> read(String name, CommandSpec command) {

@@ -32,7 +32,6 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
     private static final int FEED_PORT = 7110;
     private static final int REPLICA_PORT = 7120;
     static final String ARCHIVE_KEYS = "archive-keys";
-    private static final String OWN_SETTINGS = "# `tipfleet init` rewrites the lines above, and keeps those below.";
     private static final Set<CredentialRole> NAMED = Set.of(COORDINATOR, FEED, CredentialRole.ANY);
 
     static Deployment of(List<String> coordinators, List<String> feeds, ArchiveLocation archive) {
@@ -75,10 +74,10 @@ record Deployment(Seats coordinators, Map<String, Endpoint> feeds, ArchiveLocati
     private static void write(Path file, List<String> settings) throws IOException {
         List<String> lines = new ArrayList<>(List.of("# Paths are relative to this folder.", "credentials=."));
         lines.addAll(settings);
-        lines.add(OWN_SETTINGS);
+        lines.add(SettingsFile.OWN_SETTINGS);
         if (Files.exists(file)) {
             TextFiles.lines(file).stream()
-                    .dropWhile(line -> !line.equals(OWN_SETTINGS))
+                    .dropWhile(line -> !line.equals(SettingsFile.OWN_SETTINGS))
                     .skip(1)
                     .forEach(lines::add);
         }

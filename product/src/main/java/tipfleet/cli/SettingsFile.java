@@ -1,9 +1,11 @@
 package tipfleet.cli;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tipfleet.runtime.os.TextFiles;
@@ -14,6 +16,9 @@ import tipfleet.runtime.os.TextFiles;
  * backslash at the end of a line continues it, and anywhere else is an ordinary character.
  */
 final class SettingsFile {
+    /** A line below this one may replace a line above it. */
+    static final String OWN_SETTINGS = "# `tipfleet init` rewrites the lines above, and keeps those below.";
+
     private static final Pattern COMMENT = Pattern.compile("[\\h]*([#!;].*)?");
     private static final Pattern SETTING =
             Pattern.compile("\\h*(?:--)?(?<name>[A-Za-z][A-Za-z0-9_-]*)(?:\\h*[=:]|\\h|$)(?<rest>.*)");
@@ -25,9 +30,13 @@ final class SettingsFile {
     /** Throws {@link IllegalArgumentException} with the number of a line that is wrong, and never with its value. */
     static Map<String, String> parse(List<String> lines) {
         Map<String, String> settings = new LinkedHashMap<>();
+        Set<String> named = new HashSet<>();
         for (int index = 0; index < lines.size(); index++) {
             String place = "line " + (index + 1);
             String line = lines.get(index);
+            if (line.strip().equals(OWN_SETTINGS)) {
+                named.clear();
+            }
             if (COMMENT.matcher(line).matches()) {
                 continue;
             }
@@ -39,7 +48,8 @@ final class SettingsFile {
                 throw new IllegalArgumentException(place + " is not of the form name=value, in UTF-8");
             }
             String name = setting.group("name").toLowerCase(Locale.ROOT).replace('_', '-');
-            if (settings.put(name, value(setting.group("rest"), place)) != null) {
+            settings.put(name, value(setting.group("rest"), place));
+            if (!named.add(name)) {
                 throw new IllegalArgumentException(place + " sets '" + name + "' a second time");
             }
         }

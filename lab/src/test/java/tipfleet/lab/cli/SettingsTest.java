@@ -102,6 +102,38 @@ class SettingsTest {
                 .hasMessageContaining("25MB");
     }
 
+    @Test
+    void anOperatorsLineReplacesOneThatInitWroteButNotAnotherOfTheirOwn() throws IOException {
+        String lines = """
+            id=r
+            data=/var/lib/tipfleet/replica
+            credentials=c
+            port=7100
+            coordinators=c0=localhost:7000
+            # `tipfleet init` rewrites the lines above, and keeps those below.
+            data="/mnt/fast disk"
+            """;
+
+        assertThat(parse(Map.of(), "replica", "--config", write(lines))
+                        .findOption("--data")
+                        .<Path>getValue())
+                .hasToString("/mnt/fast disk");
+        assertThatThrownBy(() -> parse(Map.of(), "replica", "--config", write(lines + "data=again\n")))
+                .hasMessageContaining("line 8 sets 'data' a second time");
+    }
+
+    @Test
+    void publishTakesThePublishersFileWithTheFollowersLinesButNoMisspeltOne() throws IOException {
+        String lines = "patience=7s\nrpc=http://localhost:8545\n";
+
+        assertThat(parse(Map.of(), "publish", "--config", write(lines), "-")
+                        .findOption("--patience")
+                        .<Duration>getValue())
+                .hasSeconds(7);
+        assertThatThrownBy(() -> parse(Map.of(), "publish", "--config", write(lines + "prc=1\n"), "-"))
+                .hasMessageContaining("prc");
+    }
+
     private String write(String text) throws IOException {
         return Files.writeString(Files.createTempFile(folder, "settings", ".conf"), text)
                 .toString();

@@ -56,6 +56,24 @@ class InstallIT {
     }
 
     @Test
+    void aChangedDataFolderIsOpenedToTheUnitAndRestartsTheNodeThoughARunFailedBetween() throws Exception {
+        init("feed.example");
+        install("--create");
+        Files.writeString(
+                folder.resolve("cluster/hosts/coordinator-0/coordinator.conf"),
+                "data = \"/mnt/fast\"  # a comment\n",
+                APPEND);
+
+        assertThat(runInstall("--create").status()).as("a second --create").isNotZero();
+
+        assertThat(install()).contains("systemctl restart tipfleet@coordinator");
+        assertThat(folder.resolve("root/mnt/fast")).isDirectory();
+        assertThat(folder.resolve("root/etc/systemd/system/tipfleet@coordinator.service.d/data.conf"))
+                .content()
+                .contains("ReadWritePaths=\"/mnt/fast\"");
+    }
+
+    @Test
     void addedFolderHasItsGroupsSettingsAndOutlivesTheGroupsRevocation() throws Exception {
         Path hosts = folder.resolve("cluster/hosts");
         init("feed.example");
@@ -100,6 +118,12 @@ class InstallIT {
     }
 
     private String install(String... options) throws IOException, InterruptedException {
+        Launcher.Result result = runInstall(options);
+        assertThat(result.status()).as(result.err()).isZero();
+        return result.out();
+    }
+
+    private Launcher.Result runInstall(String... options) throws IOException, InterruptedException {
         Path programs = Files.createDirectories(folder.resolve("bin"));
         for (Map.Entry<String, String> program : STAND_INS.entrySet()) {
             Path file = Files.writeString(programs.resolve(program.getKey()), "#!/bin/bash\n" + program.getValue());
@@ -111,8 +135,6 @@ class InstallIT {
         command.environment().put("PATH", programs + ":" + System.getenv("PATH"));
         command.environment().put("DESTDIR", folder.resolve("root").toString());
         command.environment().put("TIPFLEET_DATA", folder.resolve("data").toString());
-        Launcher.Result result = Launcher.run(command);
-        assertThat(result.status()).as(result.err()).isZero();
-        return result.out();
+        return Launcher.run(command);
     }
 }
