@@ -142,6 +142,17 @@ class UpstreamIT {
     }
 
     @Test
+    void aPinnedCallNamesNoBlockOnceAnvilHasEditedThatBlocksState() throws Exception {
+        assertThat(post(call(READER, "'latest'")).block()).isPresent();
+
+        anvil.call("anvil_setBalance", new Address(0, 0, 0xed17).toString(), "0x1");
+
+        assertThat(post(call(READER, "'latest'")).block()).isEmpty();
+        // The other tests read the block below the tip too.
+        pay();
+    }
+
+    @Test
     void aRevertNamesItsBlockButTheNodesOtherErrorsDoNot() throws Exception {
         Response reverted = post(call(REVERTER, "'latest'"));
         Response malformed = post(call("nobody", "'latest'"));

@@ -65,6 +65,13 @@ final class NodeCalls {
 
     /** Runs the call at that block, which a node on another branch, or behind, cannot mistake for any other. */
     CallOutcome pinned(Call call, BlockName block, BlockName tip) throws InterruptedException {
+        CallOutcome outcome = byHash(call, block, tip);
+        return outcome.ofTip() && node.isAnvil()
+                ? new AnvilCalls(this::result, block).checked(outcome, () -> byHash(call, block, tip))
+                : outcome;
+    }
+
+    private CallOutcome byHash(Call call, BlockName block, BlockName tip) throws InterruptedException {
         Map<String, String> byHash = Map.of("blockHash", block.hash().toString());
         ArrayNode params = call.params().asArray().deepCopy();
         int place = UpstreamMethods.blockPlace(call.method());
@@ -141,6 +148,14 @@ final class NodeCalls {
                 .putNull("blockNumber")
                 .putNull("transactionIndex")
                 .without("blockTimestamp");
+    }
+
+    private JsonNode result(RpcCall call) throws InterruptedException {
+        return ask(call, PATIENCE)
+                .reply()
+                .filter(reply -> reply.hasNonNull("result"))
+                .orElseThrow(NodeCalls::noAnswer)
+                .path("result");
     }
 
     /** Each call has its own time, so a long batch is whole, and a silent node still costs a request only one wait. */

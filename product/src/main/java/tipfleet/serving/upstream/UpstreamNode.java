@@ -13,7 +13,10 @@ import org.slf4j.LoggerFactory;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcResponse;
+import tipfleet.runtime.net.AnswerTooLargeException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The node behind a gateway. Each call goes by itself and once: no node's limit on batches matters, and no transaction
@@ -26,10 +29,19 @@ final class UpstreamNode implements AutoCloseable {
     private static final int MAX_CALLS_AT_ONCE = 64;
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int LIMIT_EXCEEDED = -32005;
+    private static final int TOO_LARGE = -32003;
+
+    /** Another program may come to answer at the same URL. */
+    private static final Duration NAME_LASTS = Duration.ofSeconds(10);
+
+    private static final Duration NAME_PATIENCE = Duration.ofSeconds(2);
+
+    private record Name(boolean isAnvil, long untilNanos) {}
 
     private final RpcEndpoint endpoint;
     private final Semaphore slots = new Semaphore(MAX_CALLS_AT_ONCE, true);
     private final AtomicBoolean answering = new AtomicBoolean(true);
+    private volatile Name name = new Name(false, System.nanoTime());
 
     UpstreamNode(URI url) {
         endpoint = new RpcEndpoint(url, MAX_REPLY_BYTES);
@@ -62,11 +74,29 @@ final class UpstreamNode implements AutoCloseable {
                 LOG.info("the upstream node {} answers again", endpoint);
             }
             return new NodeReply(Optional.of(reply), true);
+        } catch (AnswerTooLargeException e) {
+            ObjectNode reply = JsonNodeFactory.instance.objectNode();
+            reply.putObject("error").put("code", TOO_LARGE).put("message", "the node's result is over 2 MiB");
+            return new NodeReply(Optional.of(reply), true);
         } catch (IOException e) {
             return failed(String.valueOf(e.getMessage()), true);
         } finally {
             slots.release();
         }
+    }
+
+    /** A node that does not say is taken for what it was before. */
+    boolean isAnvil() throws InterruptedException {
+        Name known = name;
+        if (System.nanoTime() - known.untilNanos() >= 0) {
+            Optional<Boolean> said = call(RpcCall.of("web3_clientVersion"), NAME_PATIENCE)
+                    .reply()
+                    .map(reply -> reply.path("result").stringValue("").startsWith("anvil/"));
+            Duration lasts = said.isPresent() ? NAME_LASTS : NAME_PATIENCE;
+            known = new Name(said.orElse(known.isAnvil()), System.nanoTime() + lasts.toNanos());
+            name = known;
+        }
+        return known.isAnvil();
     }
 
     @Override

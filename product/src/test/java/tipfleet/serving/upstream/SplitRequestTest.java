@@ -8,18 +8,25 @@ import static tipfleet.serving.api.Sample.A9;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.follow.ScriptedServer;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
+import tipfleet.protocol.ledger.Hex;
 import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.BlockName;
 import tipfleet.serving.rpc.Request;
+import tipfleet.storage.ethereum.Keccak;
+import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -85,6 +92,34 @@ class SplitRequestTest {
 
         assertThatThrownBy(() -> answer(4, "eth_call", "{}")).isInstanceOf(RefusalException.class);
         assertThat(answer(1, "eth_call", "{}").get(0).has("result")).isTrue();
+    }
+
+    @Test
+    void aResultThatIsTooLargeIsAnErrorAndNoReasonToRetry() throws InterruptedException {
+        server.script = (method, _) -> method.equals("eth_call") ? JSON.valueToTree("0".repeat(3 << 20)) : RESULT;
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/error/code").intValue()).isEqualTo(-32003);
+    }
+
+    /** The first call comes when the state is the next block's. The head moves then, or only after that many calls. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anAnswerThatAnvilGaveFromTheBlockThatItWasMiningIsNotPassedOn(int callsUntilMined) throws InterruptedException {
+        String root = Hex.format(Keccak.hash(new byte[] {1}));
+        server.script = (method, _) -> {
+            boolean mined = calls.get() >= callsUntilMined;
+            calls.addAndGet(method.equals("eth_call") ? 1 : 0);
+            return JSON.valueToTree(
+                    switch (method) {
+                        case "web3_clientVersion" -> "anvil/v1.7.1";
+                        case "eth_blockNumber" -> Quantity.format(TIP.block().height() + (mined ? 1 : 0));
+                        case "eth_getBlockByHash" -> Map.of("stateRoot", root);
+                        case "eth_getProof" -> Map.of("accountProof", List.of(mined ? "0x01" : "0x02"));
+                        default -> mined ? "0x1" : "0x2";
+                    });
+        };
+
+        assertThat(answer(1, "eth_call", "{}").at("/0/result")).isEqualTo(RESULT);
     }
 
     private JsonNode after(long millis, JsonNode result) {

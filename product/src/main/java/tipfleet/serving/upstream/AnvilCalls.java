@@ -1,0 +1,74 @@
+package tipfleet.serving.upstream;
+
+import java.util.List;
+import java.util.Map;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+import tipfleet.serving.admission.RefusalException;
+import tipfleet.serving.api.BlockName;
+import tipfleet.serving.upstream.NodeCalls.CallOutcome;
+import tipfleet.storage.ethereum.Keccak;
+import tipfleet.storage.ethereum.Quantity;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks that anvil answered a pinned call from the block that it named. It answers for its head from its live state,
+ * which mining turns into the next block's a moment before the head moves, and which {@code anvil_setBalance} and its
+ * like edit. A proof begins with the root of the state that it was read from. So if a proof that is taken after the
+ * call has the header's root, and the head has still not moved, the call saw that state too.
+ */
+final class AnvilCalls {
+    private static final long FIRST_PAUSE_MILLIS = 10;
+    private static final long LAST_PAUSE_MILLIS = 80;
+
+    /** Gives a call's result, or throws {@link RefusalException}. */
+    interface Results {
+        JsonNode of(RpcCall call) throws InterruptedException;
+    }
+
+    interface PinnedCall {
+        CallOutcome run() throws InterruptedException;
+    }
+
+    private final Results node;
+    private final BlockName block;
+
+    AnvilCalls(Results node, BlockName block) {
+        this.node = node;
+        this.block = block;
+    }
+
+    /** The outcome names no block if the block's state has been edited since it was mined. */
+    CallOutcome checked(CallOutcome first, PinnedCall again) throws InterruptedException {
+        CallOutcome outcome = first;
+        boolean belowHead = false;
+        for (long pauseMillis = FIRST_PAUSE_MILLIS; outcome.ofTip(); pauseMillis *= 2) {
+            boolean asMined = isAsMined();
+            // Below the head, anvil answers from a copy that no longer changes.
+            boolean overtaken = !belowHead && headHeight() > block.height();
+            if (!overtaken && (asMined || belowHead || pauseMillis > LAST_PAUSE_MILLIS)) {
+                // The genesis header has no true root to compare with.
+                return new CallOutcome(outcome.member(), outcome.value(), asMined || block.height() == 0);
+            }
+            belowHead = overtaken;
+            Thread.sleep(overtaken ? 0 : pauseMillis);
+            outcome = again.run();
+        }
+        return outcome;
+    }
+
+    private boolean isAsMined() throws InterruptedException {
+        String hash = block.hash().toString();
+        JsonNode proof = node.of(
+                RpcCall.of("eth_getProof", new Address(0, 0, 0).toString(), List.of(), Map.of("blockHash", hash)));
+        String root = Hex.format(Keccak.hash(Hex.parse(proof.at("/accountProof/0").stringValue("0x"))));
+        return root.equals(node.of(RpcCall.of("eth_getBlockByHash", hash, false))
+                .path("stateRoot")
+                .stringValue(""));
+    }
+
+    private long headHeight() throws InterruptedException {
+        return Quantity.parseLong(node.of(RpcCall.of("eth_blockNumber")).stringValue(""));
+    }
+}
