@@ -25,6 +25,11 @@ final class Evm {
         return "600080808034" + push(payee) + "5af150";
     }
 
+    /** CALL with no value. */
+    static String call(Address contract) {
+        return "600080808080" + push(contract) + "5af150";
+    }
+
     /** CALL with one wei. */
     static String payOneWei(Address payee) {
         return "60008080806001" + push(payee) + "5af150";

@@ -7,6 +7,7 @@ import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,11 @@ record FleetAnswers(URI url, Anvil anvil, Random random) {
                 .toList()) {
             assertSameTransfers(hash);
         }
+    }
+
+    boolean ledgerLost() throws IOException {
+        URLConnection tip = url.resolve("/v1/tip").toURL().openConnection();
+        return tip.getHeaderField("Ledger-Lost") != null;
     }
 
     void assertSameState(String block) throws Exception {

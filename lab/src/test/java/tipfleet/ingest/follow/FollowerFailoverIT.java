@@ -236,11 +236,11 @@ class FollowerFailoverIT {
 
         first.script = (method, params) ->
                 params.path(0).stringValue("").equals("latest") ? left : anvil.answer(method, params);
-        await().atMost(Child.PATIENCE).until(this::ledgerLost);
+        await().atMost(Child.PATIENCE).until(answers::ledgerLost);
         awaitHealth(monitor, 503);
 
         first.script = anvil::answer;
-        await().atMost(Child.PATIENCE).until(() -> !ledgerLost());
+        await().atMost(Child.PATIENCE).until(() -> !answers.ledgerLost());
         awaitHealth(monitor, 200);
     }
 
@@ -273,7 +273,7 @@ class FollowerFailoverIT {
         await().atMost(Child.PATIENCE).until(() -> alarms().contains("forks below the final height"));
         await().atMost(Child.PATIENCE).until(() -> follower.output().contains("serves a dead branch"));
         assertThat(feed.ledger().head().hash()).hasToString(served);
-        await().atMost(Child.PATIENCE).until(this::ledgerLost);
+        await().atMost(Child.PATIENCE).until(answers::ledgerLost);
         follower.close();
         Child restarted = follow(first.url());
         await().atMost(Child.PATIENCE).until(() -> restarted.output().contains("serves a dead branch"));
@@ -291,13 +291,6 @@ class FollowerFailoverIT {
         try (Child status = EthereumPrograms.status(fleet)) {
             return status.process().waitFor() == 0 ? "" : status.output();
         }
-    }
-
-    private boolean ledgerLost() throws Exception {
-        return get(answers.url().resolve("/v1/tip"))
-                .headers()
-                .firstValue("Ledger-Lost")
-                .isPresent();
     }
 
     private List<JsonNode> marks() throws Exception {

@@ -2,6 +2,7 @@ package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static tipfleet.ingest.follow.ScriptedServer.JSON;
 import static tipfleet.ingest.follow.ScriptedServer.json;
@@ -33,6 +34,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
 import tipfleet.storage.ethereum.Quantity;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 /** Blocks that anvil mined, read through a proxy that has the faults of real nodes. */
@@ -204,6 +206,35 @@ class LyingNodeIT {
     }
 
     @Test
+    void echoesThatCancelOutInOneTransactionAreNoTransfers() throws Exception {
+        mineEchoesThatCancelOut();
+
+        assertThat(readHead().transactions().getFirst().transfers()).hasSize(2);
+    }
+
+    @Test
+    void echoesThatCancelOutAreNoTransfersEvenIfTheNodeRunsNoScripts() throws Exception {
+        mineEchoesThatCancelOut();
+        refuseScripts();
+
+        List<Transfer> transfers = readHead().transactions().getFirst().transfers();
+
+        KnownIssue.shows(() -> assertThat(transfers).hasSize(2));
+    }
+
+    @Test
+    void aTraceThatIsTooLargeIsPassedEvenIfTheNodeRunsNoScripts() throws Exception {
+        mineLargeTrace();
+        refuseScripts();
+
+        try (NodeClient small = new NodeClient(proxy.url(), 100, 1 << 20)) {
+            Throwable stop = catchThrowable(() -> readUntilAnswered(new BranchReader(small, 31_337, rules)));
+
+            KnownIssue.shows(() -> assertThat(stop).isNull());
+        }
+    }
+
+    @Test
     void theScriptForLargeTracesGivesTheSameBlocksAsTheCallTracer() throws Exception {
         start();
         Address reverter = new Address(0, 0, 0xbad);
@@ -237,13 +268,7 @@ class LyingNodeIT {
 
     @Test
     void aTransactionWhoseCallTraceIsTooLargeToTakeIsReadWithItsPayments() throws Exception {
-        start();
-        Address contract = new Address(0, 0, 0xb16);
-        install(contract, Evm.callWithLargeInput(20) + Evm.payOneWei(PAYEE), 1);
-        anvil.mine();
-        anvil.send(Map.of("to", contract.toString(), "gas", "0x100000"));
-        anvil.create(Evm.pay(PAYEE));
-        anvil.mine();
+        mineLargeTrace();
 
         try (NodeClient direct = new NodeClient(anvil.url, 100, 1 << 20)) {
             assertThat(readUntilAnswered(new BranchReader(direct, 31_337, rules))
@@ -386,6 +411,38 @@ class LyingNodeIT {
         anvil = new Anvil(folder, options);
         proxy = new ScriptedServer(anvil::answer);
         client = new NodeClient(proxy.url(), 100);
+    }
+
+    /** Its first transaction has a call trace of 5 MiB. */
+    private void mineLargeTrace() throws IOException {
+        start();
+        Address contract = new Address(0, 0, 0xb16);
+        install(contract, Evm.callWithLargeInput(20) + Evm.payOneWei(PAYEE), 1);
+        anvil.mine();
+        anvil.send(Map.of("to", contract.toString(), "gas", "0x100000"));
+        anvil.create(Evm.pay(PAYEE));
+        anvil.mine();
+    }
+
+    /** Two contracts each pay the other a wei, and run SELFDESTRUCT in their own favour. */
+    private void mineEchoesThatCancelOut() throws IOException {
+        start();
+        Address one = new Address(0, 0, 0xc1);
+        Address other = new Address(0, 0, 0xc2);
+        install(one, Evm.RETURN_IF_PAID + Evm.payOneWei(other) + Evm.DESTROY_SELF, 2);
+        install(other, Evm.RETURN_IF_PAID + Evm.payOneWei(one) + Evm.DESTROY_SELF, 0);
+        anvil.mine();
+        anvil.create(Evm.call(one) + Evm.call(other));
+        anvil.mine();
+    }
+
+    private void refuseScripts() {
+        proxy.script = (method, params) -> {
+            if (params.at("/1/tracer").stringValue("").startsWith("{")) {
+                throw new ScriptedServer.RpcError(-32000, "only built-in tracers");
+            }
+            return anvil.answer(method, params);
+        };
     }
 
     private void install(Address contract, String code, long balance) {

@@ -89,7 +89,7 @@ final class BranchReader {
         List<NodeException> failedChecks = new ArrayList<>();
         Traced traced =
                 tracers.trace(List.of(block), failedChecks).stream().findFirst().orElseThrow(failedChecks::getFirst);
-        return block.toBlock(chainId, TracedBlock.of(traced).readings().getFirst(), accounts);
+        return block.toBlock(chainId, TracedBlock.of(traced, tracers).readings().getFirst(), accounts);
     }
 
     /** Returns the blocks that pass every check. */
@@ -150,7 +150,7 @@ final class BranchReader {
         List<ChangedAccounts> traced = new ArrayList<>();
         for (Traced block : tracers.trace(blocks, failedChecks)) {
             try {
-                traced.add(new ChangedAccounts(TracedBlock.of(block)));
+                traced.add(new ChangedAccounts(TracedBlock.of(block, tracers)));
             } catch (NodeException e) {
                 failedChecks.add(e);
             }

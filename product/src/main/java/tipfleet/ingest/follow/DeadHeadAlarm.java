@@ -1,10 +1,14 @@
 package tipfleet.ingest.follow;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 
 /**
@@ -13,32 +17,48 @@ import tipfleet.protocol.ledger.BlockHeader;
  * does a post of the head in place of itself. Safe for any thread.
  */
 final class DeadHeadAlarm {
+    /** The coordinators forget the alarm if they lose their disks, so it is raised again this often. */
+    private static final long REPEAT_NANOS = SECONDS.toNanos(3);
+
+    /** The second is the answer while the fleet is so young that no block is final. */
+    private static final Set<String> EXPECTED_REFUSALS = Set.of("fork_too_deep", "unknown_parent");
+
+    private record Report(BlockHeader head, Block ofOtherBranch, long atNanos) {}
+
     private final FeedClient feed;
-    private volatile @Nullable BlockHeader reported;
+    private volatile @Nullable Report last;
 
     DeadHeadAlarm(FeedClient feed) {
         this.feed = feed;
     }
 
     void raise(BlockHeader head, BlockSource ofOtherBranch) throws IOException, InterruptedException {
-        if (head.equals(reported)) {
+        Report earlier = reportOn(head);
+        if (earlier != null && System.nanoTime() - earlier.atNanos() < REPEAT_NANOS) {
             return;
         }
+        Block block = earlier == null ? ofOtherBranch.read() : earlier.ofOtherBranch();
+        // Before the post, which may work though it seems to fail.
+        last = new Report(head, block, System.nanoTime());
         try {
-            feed.publish(ofOtherBranch.read(), Placement.HEAD.onlyAfter(head.hash()));
+            feed.publish(block, Placement.HEAD.onlyAfter(head.hash()));
         } catch (RefusedException e) {
-            if (!e.code().equals("fork_too_deep")) {
+            if (!EXPECTED_REFUSALS.contains(e.code())) {
                 throw e;
             }
         }
-        reported = head;
     }
 
     /** A node is on the head again. */
     void end(BlockHeader head, BlockSource ofHead) throws IOException, InterruptedException {
-        if (head.equals(reported)) {
+        if (reportOn(head) != null) {
             feed.publish(ofHead.read(), Placement.HEAD.onlyAfter(head.hash()));
-            reported = null;
+            last = null;
         }
+    }
+
+    private @Nullable Report reportOn(BlockHeader head) {
+        Report report = last;
+        return report != null && report.head().equals(head) ? report : null;
     }
 }

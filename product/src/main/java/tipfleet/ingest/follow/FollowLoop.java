@@ -30,6 +30,9 @@ final class FollowLoop implements Runnable {
     /** How long a block may stay unpublished before a standby reads it too. Tracing is dear, so one node does it. */
     private static final long STANDBY_NANOS = SECONDS.toNanos(1);
 
+    /** Blocks of one height whose times are further apart than this are of two chains, and no rivals in a fork. */
+    private static final long RIVALS_WITHIN_SECONDS = 3_600;
+
     private static final String NEEDS_EMPTY_FLEET =
             ". Another chain needs an empty fleet, as from `tipfleet up --ledger none`";
 
@@ -132,10 +135,7 @@ final class FollowLoop implements Runnable {
             case Missing(List<BlockHeader> next) -> close(next, tree, now.head(), ledger, blocks);
             case Returned() -> returned(now.head(), tree, ledger, blocks);
             case NodeFarBehind() -> throw farBehind(now.head(), tree, blocks);
-            case Unrelated(BlockHeader lowest) -> {
-                requireFirstBlock();
-                throw forkedTooDeep(lowest, tree, blocks);
-            }
+            case Unrelated(BlockHeader lowest) -> throw unrelated(lowest, tree, blocks);
         };
     }
 
@@ -202,18 +202,27 @@ final class FollowLoop implements Runnable {
                         .blockAt(nodeHead.height())
                         .filter(ours -> !ours.hash().equals(nodeHead.hash()))
                         .isPresent()) {
-            requireFirstBlock();
-            return forkedTooDeep(nodeHead, tree, blocks);
+            return unrelated(nodeHead, tree, blocks);
         }
         return new NodeException(client + " is far behind the fleet's head " + tree.head());
     }
 
-    private void requireFirstBlock() throws InterruptedException {
+    /** The node has none of the fleet's recent blocks. It is on another chain, or has forked below them. */
+    private NodeException unrelated(BlockHeader lowest, FleetTree tree, ChainCopier blocks)
+            throws IOException, InterruptedException {
         BlockHeader first = fleet.chain().firstBlock();
-        if (!node.header(first.height()).hash().equals(first.hash())) {
+        BlockHeader theirs = node.header(first.height());
+        boolean rival = first.height() > 0
+                && (theirs.parent().equals(first.parent())
+                        || Math.abs(theirs.time() - first.time()) <= RIVALS_WITHIN_SECONDS);
+        if (!rival && !theirs.hash().equals(first.hash())) {
             throw new SetupException(
                     client + " has none of the fleet's recent blocks, nor its first" + NEEDS_EMPTY_FLEET);
         }
+        // The feed would take the first block's sibling as the head, though it lacks the starting state.
+        return lowest.parent().equals(first.parent())
+                ? new NodeException(client + " has replaced the fleet's first block, which holds its starting state")
+                : forkedTooDeep(lowest, tree, blocks);
     }
 
     private NodeException forkedTooDeep(BlockHeader lowest, FleetTree tree, ChainCopier blocks)
@@ -221,7 +230,7 @@ final class FollowLoop implements Runnable {
         if (witness.headIsDead(tree.blockIntervalSeconds())) {
             fleet.alarm().raise(tree.head(), () -> blocks.read(lowest));
         }
-        return new NodeException(client + " has forked below the fleet's final height, so the fleet serves a dead"
-                + " branch (see \"A fork deeper than the window\" in docs/operations.md)");
+        return new NodeException(client + " has forked below the fleet's final height or first block, so the fleet"
+                + " serves a dead branch (see \"A fork deeper than the window\" in docs/operations.md)");
     }
 }

@@ -69,7 +69,13 @@ final class NodeClient implements AutoCloseable {
         OTHER
     }
 
-    private record Failure(Cause cause, String message, Duration retryAfter) {
+    /** @param status the response's, or 0 if there was none */
+    private record Failure(Cause cause, int status, String message, Duration retryAfter) {
+        /** Whether the node itself turned the request down, and neither an outage nor a limit on requests did. */
+        boolean mayBeForSize() {
+            return status > 0 && status < 500 && status != TOO_MANY_REQUESTS && cause != Cause.NO_BLOCK;
+        }
+
         int tries() {
             return switch (cause) {
                 case RATE_LIMIT -> TRIES_WHEN_LIMITED;
@@ -139,17 +145,20 @@ final class NodeClient implements AutoCloseable {
 
     /**
      * The results, in the order of the calls. Nodes refuse a batch as too large in a dozen ways, and some take none, so
-     * any that fails twice is halved. The smaller size is remembered only if it works.
+     * any that fails twice is halved. It may have failed for another reason, so the size doubles again after each
+     * success. Only if the node then refuses it once more is the smaller size remembered.
      */
     List<JsonNode> batch(List<RpcCall> calls) throws InterruptedException {
         List<JsonNode> results = unanswered(calls.size());
         BatchLimit known = learnt;
-        int size = System.nanoTime() < known.untilNanos() ? known.calls() : maxBatch;
-        boolean halved = false;
+        int ceiling = System.nanoTime() < known.untilNanos() ? known.calls() : maxBatch;
+        int size = ceiling;
+        int worked = ceiling;
         int fruitlessTries = 0;
         int timeouts = 0;
         for (int first = 0; first < calls.size(); first = firstMissing(results, first)) {
-            size = Math.min(size, patience.mostCalls(calls.get(first)));
+            ceiling = Math.min(ceiling, patience.mostCalls(calls.get(first)));
+            size = Math.min(size, ceiling);
             List<Integer> places = IntStream.range(first, calls.size())
                     .filter(place -> results.get(place).isMissingNode())
                     .limit(size)
@@ -160,18 +169,18 @@ final class NodeClient implements AutoCloseable {
                     .filter(place -> results.get(place).isMissingNode())
                     .count();
             if (failed < places.size()) {
-                if (halved) {
-                    learnt = new BatchLimit(size, System.nanoTime() + SMALL_BATCHES_LAST.toNanos());
-                    halved = false;
-                }
+                worked = size;
+                size += Math.min(size, ceiling - size);
                 fruitlessTries = 0;
             } else if (failure.cause() == Cause.TIMEOUT && ++timeouts >= MAX_TIMEOUTS) {
                 throw failure.toException();
             } else if (failure.cause() == Cause.TOO_LARGE && places.size() > 1) {
-                size = places.size() / 2;
+                ceiling = places.size() / 2;
+            } else if (failure.mayBeForSize() && places.size() > worked) {
+                ceiling = worked;
+                learnt = new BatchLimit(worked, System.nanoTime() + SMALL_BATCHES_LAST.toNanos());
             } else if (fruitlessTries > 0 && places.size() > 1) {
                 size = places.size() / 2;
-                halved = true;
             } else if (++fruitlessTries >= failure.tries()) {
                 throw failure.toException();
             }
@@ -225,7 +234,8 @@ final class NodeClient implements AutoCloseable {
                 .map(error -> error.path("code").intValue(0))
                 .toList();
         if (says(response, NO_METHOD_CODES, NO_METHOD_WORDS)) {
-            return new Failure(Cause.UNKNOWN_METHOD, this + " does not offer " + method, response.retryAfter());
+            return new Failure(
+                    Cause.UNKNOWN_METHOD, response.status(), this + " does not offer " + method, response.retryAfter());
         }
         boolean limited = response.status() == TOO_MANY_REQUESTS
                 || codes.contains(LIMIT_EXCEEDED)
@@ -235,11 +245,12 @@ final class NodeClient implements AutoCloseable {
                 ? "gave HTTP " + response.status() + " with no result for " + method
                 : "failed %s: %.300s".formatted(method, response.errors().getFirst());
         Cause cause = says(response, NO_BLOCK_CODES, NO_BLOCK_WORDS) ? Cause.NO_BLOCK : Cause.OTHER;
-        return new Failure(limited ? Cause.RATE_LIMIT : cause, this + " " + problem, response.retryAfter());
+        return new Failure(
+                limited ? Cause.RATE_LIMIT : cause, response.status(), this + " " + problem, response.retryAfter());
     }
 
     private Failure noAnswer(Cause cause, IOException why) {
-        return new Failure(cause, this + " gave no answer: " + why.getMessage(), Duration.ZERO);
+        return new Failure(cause, 0, this + " gave no answer: " + why.getMessage(), Duration.ZERO);
     }
 
     private static boolean says(RpcResponse response, Set<Integer> codes, Pattern words) {

@@ -16,15 +16,18 @@ import tipfleet.protocol.ledger.Address;
  *     {@link Echoes} may be misled, and the block's balances may still show that all or none were echoes
  */
 record TracedBlock(CheckedBlock block, List<StateDiff> diffs, List<List<CallTrace>> readings) {
-    static TracedBlock of(Traced traced) {
+    static TracedBlock of(Traced traced, Tracers tracers) throws InterruptedException {
         List<StateDiff> diffs = traced.diffs().stream().map(StateDiff::of).toList();
         CheckedBlock block = traced.block();
         block.takeDepositNonces(diffs);
         List<CheckedTransaction> transactions = block.transactions();
-        List<CallTrace> asTraced = IntStream.range(0, transactions.size())
-                .mapToObj(
-                        i -> CallTrace.of(transactions.get(i), traced.topCalls().get(i)))
+        List<CallTrace> first = calls(traced);
+        // Two echoes can cancel out, and then no balance tells them from true payments.
+        List<Integer> unclear = IntStream.range(0, first.size())
+                .filter(i -> first.get(i).doubtful().size() > 1)
+                .boxed()
                 .toList();
+        List<CallTrace> asTraced = unclear.isEmpty() ? first : calls(tracers.byScript(traced, unclear));
         List<CallTrace> likeliest = IntStream.range(0, transactions.size())
                 .mapToObj(i -> Echoes.removed(asTraced.get(i), transactions.get(i), block.header(), diffs.get(i)))
                 .toList();
@@ -36,6 +39,14 @@ record TracedBlock(CheckedBlock block, List<StateDiff> diffs, List<List<CallTrac
                 block,
                 diffs,
                 Stream.of(likeliest, noEchoes, allEchoes).distinct().toList());
+    }
+
+    private static List<CallTrace> calls(Traced traced) {
+        List<CheckedTransaction> transactions = traced.block().transactions();
+        return IntStream.range(0, transactions.size())
+                .mapToObj(
+                        i -> CallTrace.of(transactions.get(i), traced.topCalls().get(i)))
+                .toList();
     }
 
     /** No hash covers a deposit's nonce, so it must follow from the parent's state and the transactions before it. */

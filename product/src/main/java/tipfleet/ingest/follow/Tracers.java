@@ -36,7 +36,7 @@ final class Tracers {
     private static final Map<String, Object> CALLS = Map.of("tracer", "callTracer");
 
     /** Geth gives a transaction 5 s unless it is told otherwise. */
-    static final Map<String, Object> PAYMENTS = Map.of("tracer", script(), "timeout", "120s");
+    private static final Map<String, Object> PAYMENTS = Map.of("tracer", script(), "timeout", "120s");
 
     /** The results of both tracers, for each transaction of a block. */
     record Traced(CheckedBlock block, List<JsonNode> topCalls, List<JsonNode> diffs) {}
@@ -79,6 +79,26 @@ final class Tracers {
             }
         }
         return traced;
+    }
+
+    /** Traces the transactions at those places again with the script, whose SELFDESTRUCTs are certain, if the node can. */
+    Traced byScript(Traced traced, List<Integer> places) throws InterruptedException {
+        List<JsonNode> topCalls = new ArrayList<>(traced.topCalls());
+        try {
+            for (int place : places) {
+                topCalls.set(
+                        place,
+                        ofTransaction(traced.block().transactions().get(place).hash(), PAYMENTS));
+            }
+        } catch (NodeBusyException e) {
+            throw e;
+        } catch (NodeException e) {
+            LOG.warn(
+                    "Judging the SELFDESTRUCTs of {} by balances alone: {}",
+                    traced.block().summary(),
+                    e.getMessage());
+        }
+        return new Traced(traced.block(), topCalls, traced.diffs());
     }
 
     /** Two replies for each block that has transactions, or none at all if the blocks must be traced one by one. */

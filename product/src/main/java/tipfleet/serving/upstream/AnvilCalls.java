@@ -62,7 +62,8 @@ final class AnvilCalls {
         String hash = block.hash().toString();
         JsonNode proof = node.of(
                 RpcCall.of("eth_getProof", new Address(0, 0, 0).toString(), List.of(), Map.of("blockHash", hash)));
-        String root = Hex.format(Keccak.hash(Hex.parse(proof.at("/accountProof/0").stringValue("0x"))));
+        String root =
+                Hex.format(Keccak.hash(Hex.parse(proof.at("/accountProof/0").stringValue("0x"))));
         return root.equals(node.of(RpcCall.of("eth_getBlockByHash", hash, false))
                 .path("stateRoot")
                 .stringValue(""));

@@ -58,8 +58,9 @@ final class KeyFile implements AwsCredentialsProvider {
         ProfileFile.Builder content = ProfileFile.builder()
                 .type(ProfileFile.Type.CREDENTIALS)
                 .content(new ByteArrayInputStream(Files.readAllBytes(file)));
-        try (ProfileCredentialsProvider profile =
-                ProfileCredentialsProvider.builder().profileFile(content.build()).build()) {
+        try (ProfileCredentialsProvider profile = ProfileCredentialsProvider.builder()
+                .profileFile(content.build())
+                .build()) {
             return profile.resolveCredentials();
         } catch (RuntimeException quotesTheFile) {
             // The SDK throws several kinds, and its messages may have a line of the file in them.

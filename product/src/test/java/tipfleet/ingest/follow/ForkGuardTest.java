@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import tipfleet.ingest.follow.ForkGuard.Witness;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.testing.KnownIssue;
 
 /** The fleet's head is 16 on branch b, and a block comes every 12 s. */
 class ForkGuardTest {
@@ -78,6 +79,14 @@ class ForkGuardTest {
         assertThat(node.headIsDead(INTERVAL)).isFalse();
         assertThat(mayReplaceWith(block('a', 16), 12)).isTrue();
         assertThat(node.headIsDead(INTERVAL)).isTrue();
+    }
+
+    /** It sees just what it would if the ledger had forked to that block while it was down. */
+    @Test
+    void aFollowerThatStartsWithOnlyAStuckNodeWhileTheLedgerPausesUndoesNoFork() {
+        mayReplaceWith(block('a', 11), 0);
+
+        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 11), 100)).isFalse());
     }
 
     private boolean mayReplaceWith(BlockHeader nodeHead, long seconds) {

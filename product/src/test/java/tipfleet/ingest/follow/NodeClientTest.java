@@ -6,6 +6,7 @@ import static tipfleet.ingest.follow.ScriptedServer.json;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -74,6 +75,20 @@ class NodeClientTest {
         assertEchoes();
 
         assertThat(requests).hasValue(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"502, 2, 2", "429, 2, 2", "502, 50, 4", "400, 2, 2", "400, 50, 4"})
+    void aShortOutageShrinksNoLaterBatch(int status, int calls, int failures) throws Exception {
+        AtomicInteger requests = new AtomicInteger();
+        server.status = () -> requests.incrementAndGet() <= failures ? status : 200;
+        client.batch(Collections.nCopies(calls, RpcCall.of("echo", 7)));
+        int before = requests.get();
+
+        assertEchoes();
+
+        assertThat(before).isLessThan(failures + 8);
+        assertThat(requests).hasValue(before + 3);
     }
 
     @Test

@@ -104,7 +104,8 @@ class SplitRequestTest {
     /** The first call comes when the state is the next block's. The head moves then, or only after that many calls. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void anAnswerThatAnvilGaveFromTheBlockThatItWasMiningIsNotPassedOn(int callsUntilMined) throws InterruptedException {
+    void anAnswerThatAnvilGaveFromTheBlockThatItWasMiningIsNotPassedOn(int callsUntilMined)
+            throws InterruptedException {
         String root = Hex.format(Keccak.hash(new byte[] {1}));
         server.script = (method, _) -> {
             boolean mined = calls.get() >= callsUntilMined;
