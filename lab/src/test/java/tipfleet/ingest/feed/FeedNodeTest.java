@@ -1,5 +1,7 @@
 package tipfleet.ingest.feed;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import tipfleet.protocol.chain.Verdict;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -304,7 +306,7 @@ class FeedNodeTest {
     }
 
     @Test
-    void theArchiveOrAReplicaCatchesAReusedHashAndNewBlocksWaitForNeither() throws Exception {
+    void theArchiveOrAReplicaCatchesAReusedHashAndANewBlockNeedsTheWordOfOne() throws Exception {
         List<Block> served = serve(80);
         Block head = served.getLast();
         Block reused =
@@ -316,9 +318,110 @@ class FeedNodeTest {
         bucket.setAway(true);
         coordinator.replicaKnowsHistory = true;
         assertRefused(() -> client.publish(reused), 409, "conflicting_block");
-        coordinator.replicaKnowsHistory = false;
-
+        bucket.setAway(false);
+        bucket.setDelay(Duration.ofSeconds(5));
+        assertRefused(() -> client.publish(reused), 409, "conflicting_block");
         assertThat(client.publish(blocks.child(head, 1)).status()).isEqualTo(Receipt.Status.ACCEPTED);
+
+        bucket.setDelay(Duration.ZERO);
+        coordinator.replicaKnowsHistory = false;
+        assertThat(client.publish(blocks.child(head, 1)).status()).isEqualTo(Receipt.Status.ACCEPTED);
+
+        bucket.setAway(true);
+        assertThatThrownBy(() -> client.publish(reused)).hasMessageContaining("replicas_away");
+    }
+
+    @Test
+    void aBlockThatAChoiceHasSettledIsNotCalledTheTipBeforeThatIsServed() throws Exception {
+        List<Block> branch = line(first, FakeCoordinator.MAX_AHEAD - 1);
+        client.publishBranch(branch, Placement.HEAD);
+        coordinator.chooseTip(branch.getLast().hash());
+        await().atMost(EVENTUALLY).until(() -> client.ledger().finalHeight() > first.height());
+
+        Future<Receipt> waiting = inBackground(() -> client.publishAndAwaitTip(first));
+        await().during(Duration.ofMillis(500)).until(() -> !waiting.isDone());
+        assertThat(client.ledger().tip()).isNull();
+
+        coordinator.startTip();
+        assertThat(waiting.get().status()).isEqualTo(Receipt.Status.TIP);
+        assertThat(client.ledger().tip()).isEqualTo(branch.getLast().header());
+    }
+
+    @Test
+    void aBlockThatSettledAndWasForgottenWhileTheFeedWasCutOffIsNotCalledAbandoned() throws Exception {
+        Block second = blocks.child(first, 1);
+        Future<Receipt> waiting = inBackground(() -> client.publishAndAwaitTip(second));
+        await().atMost(EVENTUALLY).until(() -> second.header().equals(client.ledger().head()));
+        Block marker = blocks.child(second, 1);
+        client.publish(marker);
+        coordinator.cutOff = true;
+        for (Block block : line(marker, 80)) {
+            coordinator.register(EncodedBlock.of(block).info());
+            coordinator.moveTip(block.hash());
+        }
+
+        coordinator.elect();
+
+        assertThat(waiting.get().status()).isEqualTo(Receipt.Status.TIP);
+    }
+
+    @Test
+    void aStagedRivalThatWasDroppedIsAbandonedAndStaysOutOfTheArchive() throws Exception {
+        Block rival = blocks.child(first, 1);
+        client.restore(rival);
+        serve(6);
+
+        assertThat(client.restore(rival).status()).isEqualTo(Receipt.Status.ABANDONED);
+        assertThat(bucket.keys()).noneMatch(key -> key.contains(rival.hash().toString().substring(2)));
+    }
+
+    @Test
+    void theRefusalOfAnEqualPostIsNotTakenForThisOnes() throws Exception {
+        Block second = blocks.child(first, 1);
+        coordinator.losesAnswers = true;
+        Future<Receipt> posting = inBackground(() -> client.publish(second));
+        await().atMost(EVENTUALLY).until(() -> coordinator.chain().find(second.hash()) != null);
+
+        coordinator.refuseAnother(EncodedBlock.of(second).info(), Verdict.UNKNOWN_PARENT);
+        coordinator.elect();
+
+        assertThat(posting).succeedsWithin(EVENTUALLY);
+    }
+
+    @Test
+    void aRefusalDeletesNoOtherBlocksFile() throws Exception {
+        coordinator.maxAhead = 1_000;
+        Block refused = blocks.child(first, 1);
+        AtomicBoolean done = new AtomicBoolean();
+        List<Future<Receipt>> laggards = Stream.generate(() -> inBackground(() -> {
+                    while (!done.get()) {
+                        assertRefused(() -> client.publish(refused, Placement.HEAD.onlyAfter(refused.hash())), 409, "head_moved");
+                    }
+                    return null;
+                }))
+                .limit(12)
+                .toList();
+        List<Block> accepted = line(first, 150);
+        for (Block block : accepted) {
+            client.publish(block);
+        }
+        done.set(true);
+
+        assertThat(laggards).allSatisfy(laggard -> assertThat(laggard).succeedsWithin(EVENTUALLY));
+        assertThat(files()).hasSize(1 + accepted.size());
+    }
+
+    @Test
+    void postingAServedBlockAgainMendsTheArchivesCopy() throws Exception {
+        Block old = serve(6).get(1);
+        await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 6);
+        String key = bucket.keys().stream().filter(each -> each.contains(old.hash().toString().substring(2))).findFirst().orElseThrow();
+        byte[] sound = bucket.get(key, EVENTUALLY).orElseThrow();
+        bucket.flipBit(key);
+
+        client.publish(old);
+
+        await().atMost(EVENTUALLY).untilAsserted(() -> assertThat(bucket.get(key, EVENTUALLY)).hasValueSatisfying(bytes -> assertThat(bytes).isEqualTo(sound)));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.protocol.chain.Tip;
+import tipfleet.ingest.publish.LedgerView;
 import static tipfleet.runtime.net.CredentialRole.MONITOR;
 import static tipfleet.runtime.net.CredentialRole.OPERATOR;
 import static tipfleet.runtime.net.CredentialRole.PUBLISHER;
@@ -77,7 +79,7 @@ public final class FeedNode implements AutoCloseable {
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, registrar::replicas));
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
         Intake intake = new Intake(registrar, oldBlocks, spool, relay);
-        SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, archive, registrar::current));
+        SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, archive, oldBlocks, registrar::current));
         Runnable heartbeat = () -> registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
         links.scheduleAtFixedRate(Lifecycle.orCrash(heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
         describe(data, registrar, spool, archiver);
@@ -88,20 +90,23 @@ public final class FeedNode implements AutoCloseable {
                         "/v1/blocks",
                         Set.of(PUBLISHER),
                         new PublishRoute(
-                                new BodyBudget(settings.maxRequestBytes()), reader, intake, registrar, metrics))
+                                new BodyBudget(settings.maxRequestBytes()), reader, intake, new Fates(registrar, oldBlocks), metrics))
                 .route(
                         "GET",
                         "/v1/ledger",
                         Set.of(PUBLISHER, OPERATOR, MONITOR),
-                        call -> call.respondJson(
-                                200,
-                                ChainViews.ledger(
-                                        registrar.awaitChain(),
-                                        block -> spool.has(block)
-                                                || !registrar.missing().contains(block.hash()))))
+                        call -> call.respondJson(200, ledger(registrar, spool)))
                 .monitoring(() -> registrar.current() != null, metrics)
                 .start();
         LOG.info("{} takes blocks on {}", settings.id(), api.endpoint());
+    }
+
+    private static LedgerView ledger(Registrar registrar, Spool spool) throws InterruptedException {
+        registrar.awaitChain();
+        // In this order, the chain has the tip.
+        Tip tip = registrar.awaitServedTip();
+        return ChainViews.ledger(
+                registrar.lastKnown(), tip, block -> spool.has(block) || !registrar.missing().contains(block.hash()));
     }
 
     private EventLoopGroup eventLoop(String name) {

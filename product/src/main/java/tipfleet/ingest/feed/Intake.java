@@ -1,5 +1,7 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.LogPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.feed.PostReader.Posted;
-import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Placement;
@@ -28,8 +29,17 @@ final class Intake {
     /** Less than the silence after which a publisher asks another feed too. */
     private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(400);
 
-    /** @param settled what became of it, if it has settled; the log then has nothing to decide */
-    private record Prepared(EncodedBlock encoded, boolean pushed, Receipt.@Nullable Status settled) {
+    /** Where the fleet has a block, as far as that decides what a post of it does. */
+    private enum Standing {
+        /** New, or registered and not yet served. */
+        UNSERVED,
+        SERVED,
+        /** The log has nothing to decide. */
+        SETTLED
+    }
+
+    /** @param checkedSettled how many settled entries it has been looked for in */
+    private record Prepared(EncodedBlock encoded, boolean pushed, Standing standing, long checkedSettled) {
         BlockInfo info() {
             return encoded.info();
         }
@@ -48,68 +58,70 @@ final class Intake {
     }
 
     /**
-     * Stages all but the last of a line of blocks, and places that one as asked. Returns its receipt, or throws the
-     * {@link ApiException} to answer with.
+     * Stages all but the last of a line of blocks, and places that one as asked. Returns it as the fleet knows it, or
+     * throws the {@link ApiException} to answer with.
      */
-    Receipt accept(List<Posted> line, Placement placement) throws IOException, InterruptedException {
+    BlockInfo accept(List<Posted> line, Placement placement) throws IOException, InterruptedException {
         Chain chain = registrar.awaitChain();
         boolean attached = hangsFromTree(line.getFirst().block(), chain);
-        List<Prepared> blocks = InParallel.map(line, block -> prepare(block, attached, chain));
+        boolean namesHead = PostRules.namesHead(chain, placement);
+        List<Prepared> blocks = InParallel.map(line, block -> prepare(block, attached, namesHead, chain));
+        BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
         for (Prepared block : blocks) {
-            if (block.settled() == null) {
-                boolean last = block.info().hash().equals(line.getLast().block().hash());
-                posts.add(new FromFeed.Register(block.info(), last ? placement : placement.forAncestors()));
+            Placement place = block.info().equals(last) ? placement : placement.forAncestors();
+            if (block.standing() != Standing.SETTLED) {
+                posts.add(new FromFeed.Register(block.info(), place, 0, block.checkedSettled()));
             }
         }
         ToFeed.Judged refusal = storeAndRegister(blocks, posts);
-        Chain after = registrar.lastKnown();
         if (refusal != null) {
-            spool.sweep(after);
             throw refusal.roomUnknown()
                     ? PostRefusals.roomUnknown()
-                    : PostRefusals.of(refusal.verdict(), refusal.block(), after);
+                    : PostRefusals.of(refusal.verdict(), refusal.block(), registrar.lastKnown());
         }
-        Prepared last = blocks.getLast();
-        Receipt.Status open =
-                after.findStaged(last.info().hash()) == null ? Receipt.Status.ACCEPTED : Receipt.Status.STAGED;
-        if (after.known(last.info().hash()) == null
-                && after.findDropped(last.info().hash()) != null) {
-            open = Receipt.Status.ABANDONED;
-        }
-        return new Receipt(last.info().height(), last.info().hash(), last.settled() == null ? open : last.settled());
+        return last;
     }
 
     /** A known block gets the file that it was registered with, in whichever format that was. */
-    private Prepared prepare(Posted posted, boolean attached, Chain chain) throws InterruptedException {
+    private Prepared prepare(Posted posted, boolean attached, boolean namesHead, Chain chain) throws InterruptedException {
         Block block = posted.block();
         BlockInfo known = chain.known(block.hash());
         if (known != null) {
-            boolean settled = chain.find(block.hash()) == null && chain.findStaged(block.hash()) == null;
-            return matching(posted, known, chain, settled ? ChainViews.fate(block.hash(), chain) : null);
-        } else if (chain.settledCount() == chain.recentSettled().size()) {
-            return new Prepared(posted.file(), posted.pushed(), null);
+            return matching(posted, known, standing(known, namesHead, chain), chain);
+        } else if (!attached && chain.findDropped(block.hash()) != null) {
+            return new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount());
         } else if (!attached && block.height() - 1 <= ChainViews.finalHeight(chain)) {
-            OldBlocks.Stored old = oldBlocks.find(block.hash()).orElse(null);
-            if (old != null) {
-                Receipt.Status fate =
-                        Boolean.TRUE.equals(old.abandoned()) ? Receipt.Status.ABANDONED : Receipt.Status.TIP;
-                return matching(posted, old.info(), chain, fate);
-            }
+            // Whether it is refused or known, the replicas' word is enough.
+            OldBlocks.Stored old = oldBlocks.find(block.hash(), chain).orElse(null);
+            return old == null
+                    ? new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount())
+                    : matching(posted, old.info(), Standing.SETTLED, chain);
         }
-        EncodedBlock encoded = posted.file();
-        List<Hash> digests = posted.earlierUses().join();
-        if (!digests.isEmpty() && !digests.contains(encoded.info().digest())) {
-            throw PostRefusals.of(Verdict.CONFLICTING_BLOCK, encoded.info(), chain);
+        OldBlocks.EarlierUses uses = posted.earlierUses();
+        if (uses == null || uses.settledCount() < LogPage.firstRemembered(chain)) {
+            uses = oldBlocks.earlierUses(block.hash(), chain);
         }
-        return new Prepared(encoded, posted.pushed(), null);
+        List<Hash> digests = uses.digests();
+        if (!digests.isEmpty() && !digests.contains(posted.file().info().digest())) {
+            throw PostRefusals.of(Verdict.CONFLICTING_BLOCK, posted.file().info(), chain);
+        }
+        return new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount());
     }
 
-    private static Prepared matching(Posted posted, BlockInfo known, Chain chain, Receipt.@Nullable Status settled) {
+    /** A post that names the head may say that the ledger has returned to an abandoned block, which the log must hear. */
+    private static Standing standing(BlockInfo known, boolean namesHead, Chain chain) {
+        if (chain.recentSettled().stream().anyMatch(entry -> entry.block().equals(known) && !(entry.abandoned() && namesHead))) {
+            return Standing.SETTLED;
+        }
+        return chain.served().contains(known) ? Standing.SERVED : Standing.UNSERVED;
+    }
+
+    private static Prepared matching(Posted posted, BlockInfo known, Standing standing, Chain chain) {
         EncodedBlock file = posted.file()
                 .orInFormatOf(known, posted.block())
                 .orElseThrow(() -> PostRefusals.of(Verdict.CONFLICTING_BLOCK, known, chain));
-        return new Prepared(file, false, settled);
+        return new Prepared(file, false, standing, chain.settledCount());
     }
 
     /** No settled block does. */
@@ -127,7 +139,7 @@ final class Intake {
     private ToFeed.@Nullable Judged storeAndRegister(List<Prepared> blocks, List<FromFeed.Register> posts)
             throws InterruptedException {
         List<BlockInfo> refused = new ArrayList<>();
-        blocks.forEach(block -> spool.retain(block.info()));
+        blocks.forEach(block -> spool.retain(block.info(), block.standing() != Standing.UNSERVED));
         try {
             storeAndOffer(blocks);
             List<ToFeed.Judged> outcomes = register(posts);
@@ -141,6 +153,9 @@ final class Intake {
                     .findFirst()
                     .orElse(null);
         } finally {
+            // A refused block that is staged has the file that it was registered with.
+            Chain chain = registrar.lastKnown();
+            refused.removeAll(chain.unsettled());
             blocks.forEach(block -> spool.release(block.info(), !refused.contains(block.info())));
         }
     }

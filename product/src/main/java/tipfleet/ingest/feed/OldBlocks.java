@@ -1,5 +1,10 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.ingest.publish.Receipt;
+import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Chain;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,20 +23,17 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
-import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
 
 /** Asks the archive and the replicas about blocks that the coordinator has forgotten, so that the feed needs no index. */
 final class OldBlocks implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OldBlocks.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** The longest that a new block waits for word of its hash. A full-size one is being encoded meanwhile. */
-    private static final Duration CHECK_TIME = Duration.ofMillis(250);
+    /** The archive may lack a block that is still being uploaded, so its word waits this long for a replica's. */
+    private static final Duration REPLICAS_FIRST = Duration.ofMillis(100);
 
-    /** After the archive has been late, replicas are asked in its place for this long. */
-    private static final Duration ARCHIVE_REST = Duration.ofSeconds(10);
-
-    /** A replica's answer. An abandoned block was served once, and is not on the final chain. */
+    /** An entry of a replica's settled log. An abandoned block was served once, and is not on the final chain. */
     record Stored(
             BlockHeader header,
             long sizeBytes,
@@ -40,13 +42,31 @@ final class OldBlocks implements AutoCloseable {
         BlockInfo info() {
             return new BlockInfo(header, sizeBytes, digest);
         }
+
+        Receipt.Status fate() {
+            return Boolean.TRUE.equals(abandoned) ? Receipt.Status.ABANDONED : Receipt.Status.TIP;
+        }
+    }
+
+    /**
+     * A question about a hash, which is under way.
+     *
+     * @param settledCount how much of the settled log it covers, together with the chain that it was asked for
+     * @param answer empty if nobody could say
+     */
+    record EarlierUses(long settledCount, CompletableFuture<Optional<List<Hash>>> answer) {
+        /** Waits for the digests of the files that have had the hash. */
+        List<Hash> digests() {
+            return answer.join()
+                    .orElseThrow(() -> new ApiException(
+                            503, "replicas_away", "neither the archive nor a replica can say whether the hash is new; retry"));
+        }
     }
 
     private final ApiClient api;
     private final ArchivedBlocks archive;
     private final Supplier<List<Peer>> replicas;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private volatile long askArchiveFromNanos = System.nanoTime();
 
     OldBlocks(ApiClient api, ArchivedBlocks archive, Supplier<List<Peer>> replicas) {
         this.api = api;
@@ -54,22 +74,31 @@ final class OldBlocks implements AutoCloseable {
         this.replicas = replicas;
     }
 
-    /**
-     * The digests of the files that have had a new block's hash. This only guards against a publisher's mistake, which
-     * is not worth stopping the ledger for: if nobody answers in time, the result is empty. It never fails.
-     */
-    CompletableFuture<List<Hash>> earlierUses(Hash block) {
-        return CompletableFuture.supplyAsync(() -> digests(block), threads)
-                .completeOnTimeout(List.of(), CHECK_TIME.toNanos(), TimeUnit.NANOSECONDS);
+    /** Asks the archive and the replicas at once about a hash that the chain does not know. */
+    EarlierUses earlierUses(Hash block, Chain chain) {
+        if (LogPage.firstRemembered(chain) == 0) {
+            return new EarlierUses(chain.settledCount(), CompletableFuture.completedFuture(Optional.of(List.of())));
+        }
+        CompletableFuture<Optional<List<Hash>>> settled = answerOf(() -> find(block, chain).map(Stored::digest).stream().toList());
+        CompletableFuture<Optional<List<Hash>>> archived = answerOf(() -> archive.versions(block, TIMEOUT).stream()
+                .map(ArchivedBlocks.Version::digest)
+                .toList());
+        return new EarlierUses(chain.settledCount(), settled.copy()
+                .completeOnTimeout(Optional.empty(), REPLICAS_FIRST.toNanos(), TimeUnit.NANOSECONDS)
+                .thenCompose(early -> early.isPresent() ? settled : either(settled, archived)));
     }
 
     /**
-     * Asks several replicas at once and takes the first answer, so a paused one costs nothing. A replica says "not
-     * found" only if it knows all of history.
+     * Looks among the settled entries that the chain has forgotten. It asks several replicas at once and takes the first
+     * answer, so a paused one costs nothing. A replica says "not found" only if it has all of those entries.
      */
-    Optional<Stored> find(Hash block) throws InterruptedException {
+    Optional<Stored> find(Hash block, Chain chain) throws InterruptedException {
+        long forgotten = LogPage.firstRemembered(chain);
+        if (forgotten == 0) {
+            return Optional.empty();
+        }
         List<Callable<Optional<Stored>>> questions = replicas.get().stream()
-                .<Callable<Optional<Stored>>>map(replica -> () -> ask(replica, block))
+                .<Callable<Optional<Stored>>>map(replica -> () -> ask(replica, "/v1/stored/" + block + "?settled=" + forgotten))
                 .toList();
         if (questions.isEmpty()) {
             throw unavailable("none is live");
@@ -88,30 +117,31 @@ final class OldBlocks implements AutoCloseable {
         api.close();
     }
 
-    private List<Hash> digests(Hash block) {
-        if (System.nanoTime() - askArchiveFromNanos >= 0) {
+    private <T> CompletableFuture<Optional<T>> answerOf(Callable<T> question) {
+        return CompletableFuture.supplyAsync(() -> {
             try {
-                return archive.versions(block, CHECK_TIME).stream()
-                        .map(ArchivedBlocks.Version::digest)
-                        .toList();
-            } catch (ArchiveAwayException e) {
-                askArchiveFromNanos = System.nanoTime() + ARCHIVE_REST.toNanos();
+                return Optional.of(question.call());
+            } catch (Exception e) {
+                LOG.debug("no word of a hash: {}", e.toString());
+                return Optional.<T>empty();
             }
-        }
-        try {
-            return find(block).map(Stored::digest).stream().toList();
-        } catch (ApiException | InterruptedException e) {
-            return List.of();
-        }
+        }, threads).completeOnTimeout(Optional.empty(), TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** The first answer, or nothing if neither gives one. */
+    private static <T> CompletableFuture<Optional<T>> either(CompletableFuture<Optional<T>> one, CompletableFuture<Optional<T>> other) {
+        CompletableFuture<Optional<T>> oneFirst = one.thenCompose(answer -> answer.isPresent() ? one : other);
+        CompletableFuture<Optional<T>> otherFirst = other.thenCompose(answer -> answer.isPresent() ? other : one);
+        return oneFirst.applyToEither(otherFirst, answer -> answer);
     }
 
     private <T> Callable<T> uncancellable(Callable<T> question) {
         return threads.submit(question)::get;
     }
 
-    private Optional<Stored> ask(Peer replica, Hash block) throws IOException, InterruptedException {
+    private Optional<Stored> ask(Peer replica, String path) throws IOException, InterruptedException {
         try {
-            return Optional.of(api.get(api.uri(replica.api(), "/v1/stored/" + block), Stored.class, TIMEOUT));
+            return Optional.of(api.get(api.uri(replica.api(), path), Stored.class, TIMEOUT));
         } catch (ApiException e) {
             if (e.status() == 404) {
                 return Optional.empty();
@@ -124,7 +154,6 @@ final class OldBlocks implements AutoCloseable {
         return new ApiException(
                 503,
                 "replicas_away",
-                "the block is below the final height, and no replica can say whether it is known (" + cause
-                        + "); retry");
+                "no replica can say whether the block has settled (" + cause + "); retry");
     }
 }

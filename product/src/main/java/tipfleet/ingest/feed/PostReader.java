@@ -1,16 +1,15 @@
 package tipfleet.ingest.feed;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Bytes;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.storage.blockfile.BinaryBlock;
@@ -25,8 +24,8 @@ import tipfleet.storage.relay.Relay;
  * with its header, so it spreads while it is still arriving.
  */
 final class PostReader {
-    /** @param earlierUses the digests of the files that have had this block's hash, if the chain may have forgotten any */
-    record Posted(Block block, EncodedBlock file, boolean pushed, CompletableFuture<List<Hash>> earlierUses) {}
+    /** @param earlierUses the question about its hash, if that could be asked while the block was still arriving */
+    record Posted(Block block, EncodedBlock file, boolean pushed, OldBlocks.@Nullable EarlierUses earlierUses) {}
 
     /** Gives the whole block, and may add its transactions to the encoder on the way. */
     private interface Arrival {
@@ -80,11 +79,8 @@ final class PostReader {
 
     private Posted encode(BlockHeader header, long binaryBytes, Arrival arrival) throws IOException {
         Chain chain = registrar.lastKnown();
-        boolean remembered = registrar.current() != null
-                && (chain.known(header.hash()) != null
-                        || chain.settledCount() == chain.recentSettled().size());
-        CompletableFuture<List<Hash>> earlierUses =
-                remembered ? CompletableFuture.completedFuture(List.of()) : oldBlocks.earlierUses(header.hash());
+        boolean looksNew = registrar.current() != null && chain.known(header.hash()) == null;
+        OldBlocks.EarlierUses earlierUses = looksNew ? oldBlocks.earlierUses(header.hash(), chain) : null;
         try (BlockPush push = new BlockPush(header, binaryBytes, chain, spool, relay)) {
             BlockEncoder encoder = new BlockEncoder(header, binaryBytes, push);
             Block block = arrival.await(encoder);

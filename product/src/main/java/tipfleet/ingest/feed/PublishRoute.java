@@ -1,5 +1,6 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.protocol.chain.BlockInfo;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -20,15 +21,15 @@ final class PublishRoute implements ApiServer.Handler {
     private final BodyBudget budget;
     private final PostReader reader;
     private final Intake intake;
-    private final Registrar registrar;
+    private final Fates fates;
     private final Counter outcomes;
     private final Histogram acceptSeconds;
 
-    PublishRoute(BodyBudget budget, PostReader reader, Intake intake, Registrar registrar, PrometheusRegistry metrics) {
+    PublishRoute(BodyBudget budget, PostReader reader, Intake intake, Fates fates, PrometheusRegistry metrics) {
         this.budget = budget;
         this.reader = reader;
         this.intake = intake;
-        this.registrar = registrar;
+        this.fates = fates;
         outcomes = Counter.builder()
                 .name("tipfleet_feed_posts")
                 .help("Posted blocks, by outcome: accepted, or the error's code.")
@@ -46,25 +47,25 @@ final class PublishRoute implements ApiServer.Handler {
     @Override
     public void handle(ApiCall call) throws IOException, InterruptedException {
         PostQuery query = PostQuery.of(call);
-        Receipt receipt = counted(call, query.placement());
-        boolean open = receipt.status() == Receipt.Status.ACCEPTED || receipt.status() == Receipt.Status.STAGED;
-        call.respondJson(202, query.awaitTip() && open ? awaitTip(receipt) : receipt);
+        BlockInfo block = counted(call, query.placement());
+        Receipt.Status status = query.awaitTip() ? fates.await(block, FeedClient.TIP_WAIT) : fates.now(block);
+        call.respondJson(202, new Receipt(block.height(), block.hash(), status));
     }
 
-    private Receipt counted(ApiCall call, Placement placement) throws IOException, InterruptedException {
+    private BlockInfo counted(ApiCall call, Placement placement) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         try {
-            Receipt receipt = accept(call, placement);
+            BlockInfo block = accept(call, placement);
             acceptSeconds.observe((System.nanoTime() - startNanos) / 1e9);
             outcomes.labelValues("accepted").inc();
-            return receipt;
+            return block;
         } catch (ApiException e) {
             outcomes.labelValues(e.code()).inc();
             throw e;
         }
     }
 
-    private Receipt accept(ApiCall call, Placement placement) throws IOException, InterruptedException {
+    private BlockInfo accept(ApiCall call, Placement placement) throws IOException, InterruptedException {
         BodyForm form = BodyForm.of(call.header("Content-Type"));
         String length = call.header("Content-Length");
         long declaredBytes = length == null ? 0 : Long.parseLong(length);
@@ -73,19 +74,5 @@ final class PublishRoute implements ApiServer.Handler {
         } catch (MalformedBlockException | InvalidBlockException e) {
             throw ApiException.badRequest(String.valueOf(e.getMessage()));
         }
-    }
-
-    private Receipt awaitTip(Receipt accepted) throws InterruptedException {
-        Receipt.Status fate =
-                registrar.awaitServed(FeedClient.TIP_WAIT, chain -> ChainViews.fate(accepted.hash(), chain));
-        if (fate == null) {
-            throw new ApiException(
-                    503,
-                    "tip_not_reached",
-                    "the block is registered, but the tip has not reached it in %d s; post it again to wait longer"
-                            .formatted(FeedClient.TIP_WAIT.toSeconds()));
-        }
-
-        return new Receipt(accepted.height(), accepted.hash(), fate);
     }
 }

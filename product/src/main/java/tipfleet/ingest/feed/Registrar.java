@@ -1,5 +1,8 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.protocol.chain.Tip;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,6 +52,8 @@ final class Registrar {
      */
     private static final long OLDER_TERM_WAIT_NANOS = 10 * Timing.SECOND;
 
+    private static final int MAX_UNPROVED_TIPS = 64;
+
     private static final class Registration {
         FromFeed.Register post;
         ToFeed.@Nullable Judged outcome;
@@ -59,8 +64,7 @@ final class Registrar {
 
         /** Each sending is judged by itself. Only the last one's refusal shows that the block has stayed out. */
         void send(Outbox<FromFeed> link) {
-            post = new FromFeed.Register(
-                    post.block(), post.placement(), ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+            post = post.numbered(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
             link.send(post);
         }
 
@@ -82,12 +86,15 @@ final class Registrar {
     private final Map<Outbox<FromFeed>, Long> claimedTerms = new LinkedHashMap<>();
 
     private final List<Registration> pending = new ArrayList<>();
+    private final NavigableMap<Long, Tip> unproved = new TreeMap<>();
     private @Nullable Outbox<FromFeed> leader;
     private boolean subscribed;
     private boolean copied;
     private long heardNanos;
     private long newestTerm;
+    private long copies;
     private long servedEpoch;
+    private volatile @Nullable Tip servedTip;
     private long subscribeFromNanos;
     private volatile boolean nameInUse;
     private volatile Chain chain = Chain.EMPTY;
@@ -126,14 +133,33 @@ final class Registrar {
         return orAway(nameInUse ? null : await(PATIENCE, Function.identity()));
     }
 
-    /** Like {@link #await}, but the chain's tip is only chosen, so this goes on to wait until that one is served. */
+    /**
+     * Like {@link #await}, but the chain's tip is only chosen, so this goes on to wait until that one is served. Another
+     * leader's epochs may be of another history, so after a new copy of the chain it asks again.
+     */
     <T> @Nullable T awaitServed(Duration timeout, Function<Chain, @Nullable T> question) throws InterruptedException {
-        record Chosen<T>(T answer, long epoch) {}
-        Chosen<T> chosen = await(timeout, seen -> {
-            T answer = question.apply(seen);
-            return answer == null ? null : new Chosen<>(answer, seen.epoch());
-        });
-        return chosen == null ? null : await(PATIENCE, _ -> servedEpoch >= chosen.epoch() ? chosen.answer() : null);
+        record Chosen<T>(T answer, long epoch, long copy) {}
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            Chosen<T> chosen = await(Duration.ofNanos(deadlineNanos - System.nanoTime()), seen -> {
+                T answer = question.apply(seen);
+                return answer == null ? null : new Chosen<>(answer, seen.epoch(), copies);
+            });
+            Boolean stands = chosen == null ? null : await(Duration.ofNanos(deadlineNanos - System.nanoTime()),
+                    _ -> copies == chosen.copy() && servedEpoch < chosen.epoch() ? null : copies == chosen.copy());
+            if (chosen == null || stands == null) {
+                return null;
+            } else if (stands) {
+                return chosen.answer();
+            }
+        }
+    }
+
+    /** The newest tip that is known to be served. Just after the feed has started, that takes a short wait. */
+    @Nullable
+    Tip awaitServedTip() throws InterruptedException {
+        await(Duration.ofNanos(Timing.RENEWAL_INTERVAL), seen -> seen.tip() == null || servedTip != null ? seen : null);
+        return servedTip;
     }
 
     /** Returns the committed verdicts, in order. If this throws, the blocks may or may not be registered. */
@@ -229,11 +255,38 @@ final class Registrar {
 
     /** Events mean something only on top of the sender's own copy. */
     private void apply(ToFeed.ChainChanged changed) {
-        copied |= changed.update() instanceof ChainUpdate.Copy;
+        if (changed.update() instanceof ChainUpdate.Copy copy) {
+            copied = true;
+            copies++;
+            unproved.clear();
+            forgetServedTipIfLost(copy.chain());
+        }
         if (copied) {
             chain = changed.update().applyTo(chain);
             servedEpoch = changed.servedEpoch();
+            noteServed();
             nameInUse = false;
+        }
+    }
+
+    private void forgetServedTipIfLost(Chain copy) {
+        Tip served = servedTip;
+        if (served != null && !copy.served().contains(served.block())) {
+            servedTip = null;
+        }
+    }
+
+    /** The leader may choose the next tip before it has proved that the last one is served. */
+    private void noteServed() {
+        Tip chosen = chain.tip();
+        if (chosen != null) {
+            unproved.put(chosen.epoch(), chosen);
+        }
+        NavigableMap<Long, Tip> proved = unproved.headMap(servedEpoch, true);
+        servedTip = proved.isEmpty() ? servedTip : proved.lastEntry().getValue();
+        proved.clear();
+        if (unproved.size() > MAX_UNPROVED_TIPS) {
+            unproved.pollFirstEntry();
         }
     }
 

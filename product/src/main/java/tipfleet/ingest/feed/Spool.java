@@ -1,5 +1,7 @@
 package tipfleet.ingest.feed;
 
+import java.util.Comparator;
+import tipfleet.protocol.chain.LogPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +33,7 @@ import tipfleet.storage.blockfile.EncodedBlock;
  * The feed's block files, named {@code HASH-DIGEST.block}. The folder's listing is its only state. Safe for any thread.
  *
  * <p>A file stays while its block is unsettled. After that it goes only when the archive has it, or with proof that it
- * was never served: it was refused, or it was seen to leave the chain without settling. So a chain that is old, or a
+ * was never served: it was refused, it was seen to leave the chain without settling, or the chain rules it out. So a chain that is old, or a
  * restart, can cost a needless upload but never a block.
  */
 final class Spool {
@@ -42,10 +44,24 @@ final class Spool {
     private static final Pattern NAME = Pattern.compile("(?:(0x[0-9a-f]{64})-)?(0x[0-9a-f]{64})\\.block");
     private static final long UNSEEN = -1;
 
+    /** One read may fail for want of a file descriptor. A file that fails this often in a row is as good as lost. */
+    private static final int MAX_FAILED_CHECKS = 3;
+
     /** Hears of each file, in order, as soon as it can be read and before it is synced. It is renamed afterwards. */
     interface Written {
         void accept(EncodedBlock block, Path draft) throws IOException;
     }
+
+    /** What is to be done with a file that the archive may lack. */
+    enum Duty {
+        UPLOAD,
+        /** It was posted again after it was served, so the archive's copy may be damaged. */
+        MEND,
+        /** No chain has named it. Unless the fleet served other content under its hash, it is kept as if it was served. */
+        IDENTIFY
+    }
+
+    record Due(BlockInfo block, Duty duty) {}
 
     private static final class Entry {
         int publishers;
@@ -57,6 +73,8 @@ final class Spool {
 
         boolean served;
         boolean archived;
+        boolean postedAgain;
+        int failedChecks;
     }
 
     private final Path directory;
@@ -92,11 +110,12 @@ final class Spool {
         return entry != null && entry.durable;
     }
 
-    /** The stored block with that hash. Of two, the later is a conflict that is being refused. */
+    /** The stored block with that hash. Of two, at most one has been registered: the other was refused, or got a 503. */
     synchronized Optional<BlockInfo> find(Hash hash) {
-        return entries.keySet().stream()
-                .filter(block -> block.hash().equals(hash) && has(block))
-                .findFirst();
+        return entries.entrySet().stream()
+                .filter(named -> named.getKey().hash().equals(hash) && named.getValue().durable)
+                .max(Comparator.comparing(named -> named.getValue().served || named.getValue().seenAt != UNSEEN))
+                .map(Map.Entry::getKey);
     }
 
     /** The digests of the files that the tip may still be waiting for. */
@@ -107,12 +126,17 @@ final class Spool {
                 .toList();
     }
 
-    /** Keeps the block's file, if there is or comes to be one, at least until {@link #release}. */
-    synchronized void retain(BlockInfo block) {
+    /**
+     * Keeps the block's file, if there is or comes to be one, at least until {@link #release}.
+     *
+     * @param served whether the block is known to have been served
+     */
+    synchronized void retain(BlockInfo block, boolean served) {
         Entry entry = entry(block);
         entry.publishers++;
         entry.seenAt = UNSEEN;
-        // Posting a block again also mends the archive.
+        entry.served |= served;
+        entry.postedAgain |= served;
         entry.archived = false;
     }
 
@@ -146,50 +170,61 @@ final class Spool {
         entry.publishers--;
         if (mayBeRegistered) {
             doubt(entry);
+        } else if (entry.publishers == 0 && !entry.mayBeRegistered && !entry.served && delete(path(block))) {
+            entries.remove(block);
         }
     }
 
-    /** Deletes the files that nobody needs, and returns the blocks that the archive should have and may lack. */
-    synchronized List<BlockInfo> sweep(Chain chain) {
+    /**
+     * Deletes the files that nobody needs, and returns the blocks that the archive should have and may lack. One thread
+     * calls it, with chains in their order: to an older chain, a new block would seem to have left unserved.
+     */
+    synchronized List<Due> sweep(Chain chain) {
         Set<BlockInfo> unsettled = Set.copyOf(chain.unsettled());
         Set<BlockInfo> served = chain.served();
         nameOldFiles(Stream.concat(unsettled.stream(), served.stream()));
-        long rememberedFrom = chain.settledCount() - chain.recentSettled().size();
-        List<BlockInfo> due = new ArrayList<>();
+        long rememberedFrom = LogPage.firstRemembered(chain);
+        List<Due> due = new ArrayList<>();
         entries.entrySet().removeIf(named -> {
             BlockInfo block = named.getKey();
             Entry entry = named.getValue();
             entry.served |= served.contains(block);
             if (unsettled.contains(block)) {
                 entry.seenAt = chain.settledCount();
+                entry.durable &= entry.served || entry.publishers > 0 || !Files.notExists(path(block));
             }
             boolean inDoubt =
                     entry.mayBeRegistered && entry.seenAt == UNSEEN && clock.getAsLong() - entry.inDoubtUntilNanos < 0;
             boolean needed = unsettled.contains(block) || entry.publishers > 0 || inDoubt;
-            boolean neverServed = !entry.served && (!entry.mayBeRegistered || entry.seenAt >= rememberedFrom);
+            boolean neverServed = !entry.served
+                    && !needed
+                    && (!entry.mayBeRegistered || entry.seenAt >= rememberedFrom || isRuledOut(block, chain));
             if (!needed && (neverServed || entry.archived || !entry.durable)) {
                 return delete(path(block));
             } else if (entry.durable && !entry.archived && (entry.served || !needed)) {
-                due.add(block);
+                due.add(new Due(block, !entry.served ? Duty.IDENTIFY : entry.postedAgain ? Duty.MEND : Duty.UPLOAD));
             }
             return false;
         });
         return due;
     }
 
-    synchronized void archived(BlockInfo block) {
-        Entry entry = entries.get(block);
-        if (entry != null) {
+    /** An upload that began before the block was posted again has not looked at the archive's copy. */
+    synchronized void done(Due due) {
+        Entry entry = entries.get(due.block());
+        if (entry != null && (due.duty() != Duty.UPLOAD || !entry.postedAgain)) {
             entry.archived = true;
+            entry.postedAgain = false;
         }
     }
 
-    /** Drops a file that is gone or no longer matches its name, so that publishers learn that it is missing. */
+    /** Drops a file that is gone, unreadable or no longer matches its name, so that publishers learn that it is missing. */
     void check(BlockInfo block) {
         try {
             BlockFile.verify(path(block), block);
+            countFailures(block, false);
         } catch (IOException e) {
-            if (e instanceof DamagedFileException || Files.notExists(path(block))) {
+            if (e instanceof DamagedFileException || Files.notExists(path(block)) || countFailures(block, true) >= MAX_FAILED_CHECKS) {
                 LOG.warn("{} is damaged; publishing its block again restores it", path(block));
                 drop(block);
             } else {
@@ -202,10 +237,26 @@ final class Spool {
         return entries.size();
     }
 
+    /** Whether the chain has dropped a block that it does not hold, or gives its hash to other content. */
+    private static boolean isRuledOut(BlockInfo block, Chain chain) {
+        return chain.known(block.hash()) != null || chain.findDropped(block.hash()) != null;
+    }
+
+    /** Only an unserved block's count, since its publisher still has it. */
+    private synchronized int countFailures(BlockInfo block, boolean failed) {
+        Entry entry = entries.get(block);
+        if (entry == null) {
+            return 0;
+        }
+        entry.failedChecks = failed && !entry.served ? entry.failedChecks + 1 : 0;
+        return entry.failedChecks;
+    }
+
     private synchronized void drop(BlockInfo block) {
         Entry entry = entries.get(block);
         if (entry != null && entry.publishers == 0) {
             entry.durable = false;
+            entry.failedChecks = 0;
             delete(path(block));
         }
     }

@@ -1,5 +1,8 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.runtime.net.ApiException;
+import tipfleet.ingest.feed.Spool.Duty;
+import tipfleet.ingest.feed.Spool.Due;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,15 +33,17 @@ final class SpoolArchiver implements AutoCloseable {
 
     private final Spool spool;
     private final ArchivedBlocks archive;
+    private final OldBlocks oldBlocks;
     private final Supplier<@Nullable Chain> chain;
     private final Thread thread;
     private volatile int backlog;
     private boolean away;
 
     /** @param chain gives null while there is no leader */
-    SpoolArchiver(Spool spool, ArchivedBlocks archive, Supplier<@Nullable Chain> chain) {
+    SpoolArchiver(Spool spool, ArchivedBlocks archive, OldBlocks oldBlocks, Supplier<@Nullable Chain> chain) {
         this.spool = spool;
         this.archive = archive;
+        this.oldBlocks = oldBlocks;
         this.chain = chain;
         thread = Thread.ofPlatform().name("archiver").daemon().start(Lifecycle.orCrash(this::run));
     }
@@ -57,9 +62,9 @@ final class SpoolArchiver implements AutoCloseable {
         try {
             while (true) {
                 Chain current = chain.get();
-                List<BlockInfo> due = current == null ? List.of() : spool.sweep(current);
+                List<Due> due = current == null ? List.of() : spool.sweep(current);
                 backlog = current == null ? backlog : due.size();
-                Thread.sleep(due.isEmpty() ? REST : uploadSome(due));
+                Thread.sleep(current == null || due.isEmpty() ? REST : uploadSome(due, current));
             }
         } catch (InterruptedException e) {
             LOG.debug("the feed is stopping");
@@ -67,16 +72,19 @@ final class SpoolArchiver implements AutoCloseable {
     }
 
     /** Returns how long to rest. */
-    private Duration uploadSome(List<BlockInfo> due) throws InterruptedException {
+    private Duration uploadSome(List<Due> all, Chain current) throws InterruptedException {
+        // The replicas may be away, and no served block should wait for them.
+        List<Due> served = all.stream().filter(each -> each.duty() != Duty.IDENTIFY).toList();
+        List<Due> due = served.isEmpty() ? all : served;
         int count = 1;
-        for (long bytes = due.getFirst().sizeBytes(); count < Math.min(due.size(), MAX_AT_ONCE); count++) {
-            bytes += due.get(count).sizeBytes();
+        for (long bytes = due.getFirst().block().sizeBytes(); count < Math.min(due.size(), MAX_AT_ONCE); count++) {
+            bytes += due.get(count).block().sizeBytes();
             if (bytes > MAX_BYTES_AT_ONCE) {
                 break;
             }
         }
         try {
-            InParallel.map(due.subList(0, count), this::upload);
+            InParallel.map(due.subList(0, count), each -> upload(each, current));
             if (away) {
                 LOG.info("the archive takes blocks again");
             }
@@ -88,19 +96,31 @@ final class SpoolArchiver implements AutoCloseable {
             }
             away = true;
             return REST_AFTER_FAILURE;
+        } catch (ApiException e) {
+            LOG.debug("cannot tell whether a file was served: {}", e.getMessage());
+            return REST_AFTER_FAILURE;
         }
     }
 
-    private BlockInfo upload(BlockInfo block) throws IOException {
+    private Due upload(Due due, Chain current) throws IOException, InterruptedException {
+        BlockInfo block = due.block();
         try {
-            archive.upload(block, spool.path(block), TIMEOUT);
+            if (due.duty() == Duty.UPLOAD) {
+                archive.upload(block, spool.path(block), TIMEOUT);
+            } else if (due.duty() == Duty.MEND || !isSuperseded(block, current)) {
+                archive.mend(block, spool.path(block), TIMEOUT);
+            }
         } catch (IOException e) {
             if (!(e instanceof ArchiveAwayException)) {
                 spool.check(block);
             }
             throw e;
         }
-        spool.archived(block);
-        return block;
+        spool.done(due);
+        return due;
+    }
+
+    private boolean isSuperseded(BlockInfo block, Chain current) throws InterruptedException {
+        return oldBlocks.find(block.hash(), current).filter(old -> !old.info().equals(block)).isPresent();
     }
 }

@@ -8,9 +8,10 @@ import tipfleet.protocol.ledger.Hash;
 /**
  * The body of {@code GET /v1/ledger}: what a publisher needs to carry on where the fleet is.
  *
+ * @param tip the newest that the feed knows to be served
  * @param finalHeight no fork replaces a block at or below it
  * @param stateFrom the first height at which every account is known, if the ledger has given one; or 0
- * @param safe the head's mark, if it has one; {@code finalized} likewise
+ * @param safe the head's mark, as is {@code finalized}; null if there is none
  * @param blocks the newest final block, if there is one, and then every spent block that is not settled, parents first
  * @param staged the blocks that have not been the head and have no descendant that has, parents first
  * @param missing the blocks that the tip still needs, or that are staged, whose bytes no live feed has; parents first

@@ -92,7 +92,8 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         return edition > 0 && namesHead(chain, placement) && chain.isHead(block.hash());
     }
 
-    private static boolean namesHead(Chain chain, Placement placement) {
+    /** Whether the post asks to replace the present head. */
+    public static boolean namesHead(Chain chain, Placement placement) {
         return !placement.staged() && placement.after() != null && chain.isHead(placement.after());
     }
 

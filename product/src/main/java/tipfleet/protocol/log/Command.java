@@ -1,5 +1,6 @@
 package tipfleet.protocol.log;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Objects;
 import tipfleet.protocol.chain.BlockInfo;
@@ -24,9 +25,10 @@ public sealed interface Command {
      * @param maxStagedBytes 0 if the leader did not know how much room the replicas have
      * @param edition of {@link PostRules}
      * @param request the feed's number for it, or 0
+     * @param checkedSettled how many settled entries the feed had looked for the block in, if it said
      */
     record RegisterBlock(
-            BlockInfo block, Placement placement, int maxAhead, long maxStagedBytes, int edition, long request)
+            BlockInfo block, Placement placement, int maxAhead, long maxStagedBytes, int edition, long request, @Nullable Long checkedSettled)
             implements Command {
         public RegisterBlock {
             placement = Objects.requireNonNullElse(placement, Placement.HEAD);
@@ -34,7 +36,7 @@ public sealed interface Command {
 
         /** A post of release 0.4.0. */
         public RegisterBlock(BlockInfo block, int maxAhead) {
-            this(block, Placement.HEAD, maxAhead, 0, 0, 0);
+            this(block, Placement.HEAD, maxAhead, 0, 0, 0, null);
         }
 
         public PostRules rules() {

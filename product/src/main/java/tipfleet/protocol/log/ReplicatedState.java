@@ -1,5 +1,6 @@
 package tipfleet.protocol.log;
 
+import tipfleet.protocol.chain.LogPage;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -141,6 +142,11 @@ public final class ReplicatedState {
                     placement.staged()
                             ? new ChainEvent.BlockStaged(register.block(), placement.finality())
                             : new ChainEvent.BlockRegistered(register.block(), placement.finality()));
+        }
+        Long checked = register.checkedSettled();
+        if (verdict == Verdict.FORK_TOO_DEEP && checked != null && checked < LogPage.firstRemembered(chain)) {
+            // The post was so long on its way that its block may have settled and been forgotten. A retry finds out.
+            return new Outcome.NotRegistered(Verdict.TOO_FAR_AHEAD);
         }
         boolean known = verdict == Verdict.KNOWN;
         if (verdict == Verdict.FORK_TOO_DEEP || (known && rules.isReturn(chain, register.block(), placement))) {

@@ -27,14 +27,20 @@ public sealed interface FromFeed {
      * Safe to repeat. It goes unanswered if the leader changes.
      *
      * @param request drawn for each message, since equal posts may get different verdicts; or 0
+     * @param checkedSettled how many settled entries the feed has looked for the block in. A leader that has forgotten later
+     *     ones cannot tell whether it is new. Null from release 0.5.0
      */
-    record Register(BlockInfo block, Placement placement, long request) implements FromFeed {
+    record Register(BlockInfo block, Placement placement, long request, @Nullable Long checkedSettled) implements FromFeed {
         public Register(BlockInfo block, Placement placement) {
-            this(block, placement, 0);
+            this(block, placement, 0, null);
         }
 
         public Register(BlockInfo block) {
             this(block, Placement.HEAD);
+        }
+
+        public Register numbered(long number) {
+            return new Register(block, placement, number, checkedSettled);
         }
     }
 }

@@ -33,7 +33,13 @@ final class ShareOpener {
         if (path.isEmpty()) {
             return Optional.empty();
         }
-        ChunkDigests manifest = digests(path.get());
+        ChunkDigests manifest;
+        try {
+            manifest = digests(path.get());
+        } catch (IOException e) {
+            files.damaged(block);
+            throw e;
+        }
         if (!manifest.root().equals(digest)) {
             files.damaged(block);
             return Optional.empty();

@@ -44,6 +44,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     volatile long stagingRoom = Long.MAX_VALUE;
     volatile boolean losesAnswers;
     volatile boolean silent;
+    volatile boolean cutOff;
 
     private final Resources resources = new Resources();
     private final EventLoopGroup loop = Transport.eventLoops("coordinator", 1);
@@ -79,8 +80,25 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                 .toList();
     }
 
+    /** Only chooses the tip, until {@link #startTip}. */
+    synchronized void chooseTip(Hash block) {
+        ChainEvent move = chain.moveTip(block, FORK_WINDOW, chain.settledCount());
+        send(new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of(move)), chain.epoch()));
+        chain = chain.apply(move);
+    }
+
+    synchronized void startTip() {
+        send(new ToFeed.ChainChanged(term, new ChainUpdate.Events(chain.version(), List.of()), chain.epoch()));
+    }
+
+    /** Sends what another feed's equal post was told. */
+    synchronized void refuseAnother(BlockInfo block, Verdict verdict) {
+        send(new ToFeed.Judged(term, block, Placement.HEAD, verdict, -1, false));
+    }
+
     synchronized void elect() {
         losesAnswers = false;
+        cutOff = false;
         send(new ToFeed.Leading(++term));
     }
 
@@ -122,7 +140,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                                     .toList()));
                 }
             }
-            case FromFeed.Register(BlockInfo block, Placement placement, long request) -> {
+            case FromFeed.Register(BlockInfo block, Placement placement, long request, Long _) -> {
                 Verdict verdict = new PostRules(maxAhead, stagingRoom).judge(chain, block, placement);
                 if (verdict == Verdict.REGISTERED) {
                     apply(
@@ -175,6 +193,8 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     /** Always through the loop's queue: what the loop sent directly could overtake what the test's thread had sent. */
     private void send(ToFeed message) {
         Link<ForFeed> link = feed;
-        loop.execute(() -> link.send(new ForFeed(message, List.of())));
+        if (!cutOff) {
+            loop.execute(() -> link.send(new ForFeed(message, List.of())));
+        }
     }
 }

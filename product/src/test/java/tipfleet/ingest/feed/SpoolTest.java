@@ -1,5 +1,7 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.ingest.feed.Spool.Duty;
+import tipfleet.ingest.feed.Spool.Due;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -42,10 +44,10 @@ class SpoolTest {
 
         chain.serve(chain.add(block, 3));
         nowNanos += 10 * Spool.DOUBT.toNanos();
-        assertThat(spool.sweep(chain.get())).containsExactly(block);
+        assertThat(spool.sweep(chain.get())).containsExactly(new Due(block, Duty.UPLOAD));
         assertThat(spool.path(block)).exists();
 
-        spool.archived(block);
+        spool.done(new Due(block, Duty.UPLOAD));
         assertThat(spool.sweep(chain.get())).isEmpty();
         assertThat(directory).isEmptyDirectory();
     }
@@ -70,7 +72,7 @@ class SpoolTest {
             tip = chain.serve(chain.add(tip));
         }
 
-        assertThat(spool.sweep(chain.get())).containsExactly(block);
+        assertThat(spool.sweep(chain.get())).containsExactly(new Due(block, Duty.IDENTIFY));
     }
 
     @Test
@@ -78,7 +80,7 @@ class SpoolTest {
         spool.release(block, true);
         nowNanos += 10 * Spool.DOUBT.toNanos();
 
-        assertThat(spool.sweep(Chain.EMPTY)).containsExactly(block);
+        assertThat(spool.sweep(Chain.EMPTY)).containsExactly(new Due(block, Duty.IDENTIFY));
         assertThat(spool.path(block)).exists();
     }
 
@@ -102,8 +104,8 @@ class SpoolTest {
 
         assertThat(restarted.sweep(Chain.EMPTY)).isEmpty();
         nowNanos += Spool.DOUBT.toNanos();
-        assertThat(restarted.sweep(Chain.EMPTY)).containsExactly(block);
-        restarted.archived(block);
+        assertThat(restarted.sweep(Chain.EMPTY)).containsExactly(new Due(block, Duty.IDENTIFY));
+        restarted.done(new Due(block, Duty.IDENTIFY));
         restarted.sweep(Chain.EMPTY);
         assertThat(directory).isEmptyDirectory();
     }
@@ -131,6 +133,43 @@ class SpoolTest {
     }
 
     @Test
+    void aFileInDoubtGoesWithoutAnUploadIfOtherContentWasServedUnderItsHash() {
+        spool.release(block, true);
+        GrowingChain corrected = new GrowingChain(2);
+        BlockInfo other = new BlockInfo(block.header(), block.sizeBytes(), new Hash(1, 2, 3, 4));
+        corrected.offer(other);
+        corrected.serve(other);
+        nowNanos += Spool.DOUBT.toNanos();
+
+        assertThat(spool.sweep(corrected.get())).isEmpty();
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void anUnservedFileThatHasVanishedIsNoLongerACopy() throws IOException {
+        spool.release(block, true);
+        Files.delete(spool.path(block));
+
+        spool.sweep(chain.get());
+
+        assertThat(spool.unserved()).isEmpty();
+    }
+
+    @Test
+    void anUnservedFileThatKeepsFailingIsNoLongerACopy() throws IOException {
+        spool.release(block, true);
+        Files.delete(spool.path(block));
+        Files.createSymbolicLink(spool.path(block), spool.path(block));
+
+        spool.check(block);
+        assertThat(spool.has(block)).isTrue();
+        spool.check(block);
+        spool.check(block);
+
+        assertThat(spool.has(block)).isFalse();
+    }
+
+    @Test
     void aStoredBlockSurvivesAPowerCutAndAnUnfinishedOneLeavesNoDamage(@TempDir Path disks) throws Exception {
         PowerCuts.atEveryStep(disks, this::open, root -> put(open(root)), (root, finished) -> {
             Spool reopened = open(root);
@@ -145,7 +184,7 @@ class SpoolTest {
     }
 
     private void put(Spool into) throws IOException, InterruptedException {
-        into.retain(block);
+        into.retain(block, false);
         into.put(List.of(encoded), (_, _) -> {});
     }
 

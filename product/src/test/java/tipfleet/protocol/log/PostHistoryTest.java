@@ -26,6 +26,7 @@ class PostHistoryTest {
 
     private final GrowingChain blocks = new GrowingChain(WINDOW);
     private ReplicatedState state = new ReplicatedState(ReplicatedState.Snapshot.EMPTY);
+    private Long checkedSettled;
     private int edition = PostRules.EDITION;
 
     @Test
@@ -132,6 +133,20 @@ class PostHistoryTest {
     }
 
     @Test
+    void aPostThatWasOnItsWayWhileItsBlockSettledAndWasForgottenIsToBeRetried() {
+        BlockInfo block = serveLine(2).getLast();
+        checkedSettled = chain().settledCount();
+        for (BlockInfo head = block; chain().known(block.hash()) != null; ) {
+            head = blocks.childOf(head);
+            post(head, Placement.HEAD);
+            choose(chain().moveTip(head.hash(), WINDOW, chain().settledCount()));
+        }
+
+        assertThat(post(block, Placement.HEAD)).isEqualTo(Verdict.TOO_FAR_AHEAD);
+        assertThat(state.tooDeepFork()).isNull();
+    }
+
+    @Test
     void aReturnToAnAbandonedBlockRaisesTheAlarmUntilTheLedgerIsBack() {
         BlockInfo first = serveLine(1).getFirst();
         BlockInfo left = serve(blocks.childOf(first), Placement.HEAD.onlyAfter(first.hash()));
@@ -235,7 +250,7 @@ class PostHistoryTest {
     }
 
     private Verdict post(BlockInfo block, Placement placement) {
-        Outcome outcome = state.apply(new Command.RegisterBlock(block, placement, 64, Long.MAX_VALUE, edition, 0));
+        Outcome outcome = state.apply(new Command.RegisterBlock(block, placement, 64, Long.MAX_VALUE, edition, 0, checkedSettled));
         return outcome instanceof Outcome.NotRegistered(Verdict verdict) ? verdict : Verdict.REGISTERED;
     }
 

@@ -1,0 +1,14 @@
+# While the archive hung, a new block could take a settled block's hash
+
+The documents admitted it for the case that nobody answers. A model that checked a record of clients' requests showed that a hung
+archive was enough. The hash then named the newer block in queries and in `export`.
+
+**Cause.** The archive got the whole 250 ms before the replicas were asked, and a time-out counted as "never used".
+
+**Fix.** The feed asks both at once. A replica's word comes first for 100 ms, since the archive may still lack a block after an
+outage; then the first answer counts. If nobody can say within 2 s, the post gets 503 `replicas_away`.
+
+**Cost.** Each new block costs a look-up at a few replicas. While the archive is away and no replica can search all of history, no
+new block is taken.
+
+**Test.** `FeedNodeTest.theArchiveOrAReplicaCatchesAReusedHashAndANewBlockNeedsTheWordOfOne`.
