@@ -1,5 +1,8 @@
 package tipfleet.cli;
 
+import tipfleet.ingest.publish.BranchEnd;
+import org.jspecify.annotations.Nullable;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -26,8 +29,8 @@ import tipfleet.storage.blockjson.MalformedBlockException;
 
 @Command(name = "publish", description = "Post blocks, written as JSON, to the feed.")
 final class PublishCommand implements Callable<Integer> {
-    /** A pipe may never end, so a branch also ends when no block has come for this long. */
-    private static final Duration BRANCH_ENDING_PAUSE = Duration.ofSeconds(3);
+    /** No more input is on its way if the reader has waited for it this long. */
+    private static final Duration DRY = Duration.ofMillis(20);
 
     private sealed interface Input {
         record Next(BlockJson.Exported block) implements Input {}
@@ -35,6 +38,30 @@ final class PublishCommand implements Callable<Integer> {
         record End() implements Input {}
 
         record Broken(Exception cause) implements Input {}
+    }
+
+    /** Tells a reader that waits for its producer from one that is busy with a large block. */
+    private static final class WatchedInput extends FilterInputStream {
+        private volatile @Nullable Long waitingSinceNanos;
+
+        WatchedInput(InputStream in) {
+            super(in);
+        }
+
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+            waitingSinceNanos = System.nanoTime();
+            try {
+                return in.read(buffer, offset, length);
+            } finally {
+                waitingSinceNanos = null;
+            }
+        }
+
+        boolean isDry() {
+            Long since = waitingSinceNanos;
+            return since != null && System.nanoTime() - since >= DRY.toNanos();
+        }
     }
 
     @Spec
@@ -66,24 +93,30 @@ final class PublishCommand implements Callable<Integer> {
             throw new SetupException("--wait cannot go with --stage, since a staged block does not become the tip");
         }
         try (ApiClient api = new ApiClient(feed.credentials());
-                InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
-            StreamPublisher publisher =
-                    new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print);
-            publishAll(in, publisher);
+                InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+                StreamPublisher publisher =
+                    new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print)) {
+            publishAll(new WatchedInput(in), publisher);
             return awaitTip && print(publisher.awaitTip()) != Receipt.Status.TIP ? 1 : 0;
         }
     }
 
-    private void publishAll(InputStream in, StreamPublisher publisher) throws IOException, InterruptedException {
+    private void publishAll(WatchedInput in, StreamPublisher publisher) throws IOException, InterruptedException {
         BlockingQueue<Input> inputs = new SynchronousQueue<>();
         Thread reader = Thread.ofPlatform().name("reader").daemon().start(() -> read(in, inputs));
-        long pauseNanos = Files.isRegularFile(file) ? Long.MAX_VALUE : BRANCH_ENDING_PAUSE.toNanos();
+        long pauseNanos = Files.isRegularFile(file) ? Long.MAX_VALUE : DRY.toNanos();
+        BranchEnd end = new BranchEnd();
         try {
             for (int blocks = 0; ; ) {
                 switch (inputs.poll(pauseNanos, TimeUnit.NANOSECONDS)) {
-                    case null -> publisher.finishBranch();
+                    case null -> {
+                        if (in.isDry() && end.isReached(System.nanoTime())) {
+                            publisher.finishBranch();
+                        }
+                    }
                     case Input.Next(BlockJson.Exported(Block block, long stateFrom)) -> {
                         publisher.publish(block, stateFrom);
+                        end.blockCame(publisher.hasOutgrownHead(), System.nanoTime());
                         blocks++;
                     }
                     case Input.Broken(Exception cause) ->

@@ -1,5 +1,9 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.protocol.ledger.Amount;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Account;
+import java.util.stream.IntStream;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tipfleet.protocol.chain.Verdict;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -189,11 +193,79 @@ class FeedNodeTest {
             stream.publish(block);
         }
         stream.finishBranch();
+        stream.close();
 
         assertThat(printed)
                 .containsExactly(
                         Receipt.Status.ACCEPTED, Receipt.Status.STAGED, Receipt.Status.STAGED, Receipt.Status.ACCEPTED);
         assertThat(client.ledger().head()).isEqualTo(rival.getLast().header());
+    }
+
+    @Test
+    void aStreamPostsALostBlockAgainWhileItWaitsForItsNext() throws Exception {
+        Block second = blocks.child(first, 1);
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            stream.publish(second);
+            Path file = files().stream().filter(each -> each.toString().contains(second.hash().toString())).findFirst().orElseThrow();
+
+            Files.delete(file);
+
+            await().atMost(EVENTUALLY).until(() -> Files.exists(file));
+        }
+    }
+
+    @Test
+    void aStreamThatRepeatsKnownBlocksBeginsNoBranchAndReportsNoReturn() throws Exception {
+        Block loser = blocks.child(first, 1);
+        Block winner = blocks.child(first, 1);
+        Block next = blocks.child(winner, 1);
+        client.publish(loser);
+        client.publish(winner);
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            for (Block block : List.of(first, loser, winner, next)) {
+                stream.publish(block);
+            }
+        }
+
+        assertThat(client.ledger().head()).isEqualTo(next.header());
+        assertThat(coordinator.returns).hasValue(0);
+    }
+
+    @Test
+    void aStandbyStreamGoesOnWhereAnotherLeftItsBranch() throws Exception {
+        client.publish(blocks.child(first, 1));
+        List<Block> rival = line(first, 2);
+        try (StreamPublisher standby = new StreamPublisher(client, false, _ -> {})) {
+            standby.publish(rival.getFirst());
+            client.publish(rival.getFirst());
+            standby.publish(rival.getLast());
+
+            assertThat(standby.hasOutgrownHead()).isTrue();
+            standby.finishBranch();
+        }
+
+        assertThat(client.ledger().head()).isEqualTo(rival.getLast().header());
+    }
+
+    @Test
+    void aStreamPostsWhateverFitsInTheBinaryForm() throws Exception {
+        List<Account> accounts = IntStream.range(0, MAX_REQUEST_BYTES / 75)
+                .mapToObj(i -> new Account(Address.parse("0x%040x".formatted(i)), Amount.ZERO, 0))
+                .toList();
+        Block wide = new Block(101, new Hash(1, 1, 1, 1), first.hash(), 0, List.of(), accounts, Bytes.EMPTY);
+        Block deep = withEthereum(blocks.child(wide, 1), "{\"a\":".repeat(32) + 1 + "}".repeat(32));
+        assertThat(json(wide).length).isGreaterThan(MAX_REQUEST_BYTES);
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            stream.publish(wide);
+            stream.publish(deep);
+        }
+
+        assertThat(client.ledger().head()).isEqualTo(deep.header());
+        Block deeper = withEthereum(blocks.child(deep, 1), "{\"a\":".repeat(33) + 1 + "}".repeat(33));
+        assertRefused(() -> client.publish(deeper), 400, "nesting depth");
+        assertRefused(() -> client.publishJson(json(deeper), false), 400, "nesting depth");
     }
 
     @Test

@@ -15,49 +15,69 @@ import tipfleet.runtime.net.ApiException;
  * Makes a call at whichever feed can take it. Safe for any thread.
  *
  * <p>It starts at the feed that answered last. When that one fails, or is silent for too long, the next is asked as
- * well, and the first answer wins. A silent feed may still act on the call later, which is harmless: a post that comes
- * late or twice moves nothing.
+ * well, and the first answer wins. Each feed that fails is asked again after a pause of its own, so a silent one holds
+ * no other up. A silent feed may still act on the call later, which is harmless: a post that comes late or twice moves
+ * nothing.
  */
 final class Failover {
+    private static final long FIRST_PAUSE_MILLIS = 50;
+    private static final long LONGEST_PAUSE_MILLIS = 1000;
+
     /** One request to one feed. */
     interface Call<T> {
         T at(URI feed) throws IOException, InterruptedException;
     }
 
-    private record Ending<T>(
-            int feed, @Nullable T answer, @Nullable Exception failure) {}
+    /** @param pauseMillis what came before the attempt */
+    private record Ending<T>(int feed, long pauseMillis, @Nullable T answer, @Nullable Exception failure) {}
 
     private final List<URI> feeds;
+    private final Duration patience;
     private volatile int preferred;
 
-    Failover(List<URI> feeds) {
+    /** @param patience no feed is asked again later than this after the call began */
+    Failover(List<URI> feeds, Duration patience) {
         if (feeds.isEmpty()) {
             throw new IllegalArgumentException("a publisher needs at least one feed");
         }
         this.feeds = List.copyOf(feeds);
+        this.patience = patience;
     }
 
     /**
-     * Asks each feed at most once.
-     *
      * @throws RefusedException if a feed refuses for good
-     * @throws IOException the last failure, if no feed could take the call now
+     * @throws IOException the last failure, if no feed could take the call in time
      */
     <T> T call(Call<T> call, Duration silence) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
         BlockingQueue<Ending<T>> endings = new LinkedBlockingQueue<>();
         List<Thread> attempts = new ArrayList<>();
         int first = preferred;
+        int asked = 0;
+        int givenUp = 0;
         try {
-            for (int failures = 0; ; ) {
-                if (attempts.size() < feeds.size()) {
-                    int feed = (first + attempts.size()) % feeds.size();
-                    attempts.add(Thread.startVirtualThread(() -> endings.add(attempt(call, feed))));
+            long quietNanos = silence.toNanos();
+            for (boolean askNext = true; ; ) {
+                if (askNext && asked < feeds.size()) {
+                    attempts.add(start(call, (first + asked++) % feeds.size(), 0, endings));
                 }
-                Ending<T> ending = endings.poll(silence.toNanos(), TimeUnit.NANOSECONDS);
-                if (ending != null && ending.answer() != null) {
+                Ending<T> ending = endings.poll(quietNanos, TimeUnit.NANOSECONDS);
+                if (ending == null) {
+                    askNext = true;
+                    quietNanos = silence.toNanos();
+                    continue;
+                } else if (ending.answer() != null) {
                     preferred = ending.feed();
                     return ending.answer();
-                } else if (ending != null && (++failures == feeds.size() || !isFaultOfTheFeed(ending.failure()))) {
+                }
+                askNext = isFaultOfTheFeed(ending.failure());
+                long pauseMillis = Math.clamp(2 * ending.pauseMillis(), FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+                quietNanos = silence.plusMillis(askNext ? 0 : pauseMillis).toNanos();
+                Duration spent = Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(pauseMillis);
+                if (isRetryable(ending.failure()) && spent.compareTo(patience) <= 0) {
+                    attempts.removeIf(attempt -> !attempt.isAlive());
+                    attempts.add(start(call, ending.feed(), pauseMillis, endings));
+                } else if (!askNext || ++givenUp == feeds.size()) {
                     throw rethrown(ending.failure());
                 }
             }
@@ -66,20 +86,26 @@ final class Failover {
         }
     }
 
-    private <T> Ending<T> attempt(Call<T> call, int feed) {
-        try {
-            return new Ending<>(feed, call.at(feeds.get(feed)), null);
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            return new Ending<>(feed, null, e);
-        }
+    private <T> Thread start(Call<T> call, int feed, long pauseMillis, BlockingQueue<Ending<T>> endings) {
+        return Thread.startVirtualThread(() -> {
+            try {
+                Thread.sleep(pauseMillis);
+                endings.add(new Ending<>(feed, pauseMillis, call.at(feeds.get(feed)), null));
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                endings.add(new Ending<>(feed, pauseMillis, null, e));
+            }
+        });
+    }
+
+    private static boolean isRetryable(@Nullable Exception failure) {
+        return failure instanceof ApiException answer ? answer.retryable() : failure instanceof IOException;
     }
 
     /** The fleet being behind is the same at every feed. */
     private static boolean isFaultOfTheFeed(@Nullable Exception failure) {
-        return failure instanceof ApiException answer
-                ? answer.retryable()
-                        && !List.of("too_far_ahead", "tip_not_reached").contains(answer.code())
-                : failure instanceof IOException;
+        return isRetryable(failure)
+                && !(failure instanceof ApiException answer
+                        && List.of("too_far_ahead", "tip_not_reached").contains(answer.code()));
     }
 
     private static IOException rethrown(@Nullable Exception failure) {

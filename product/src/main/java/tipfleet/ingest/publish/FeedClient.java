@@ -1,5 +1,7 @@
 package tipfleet.ingest.publish;
 
+import tipfleet.storage.blockjson.BlockJson;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -25,8 +27,6 @@ public final class FeedClient {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POST_TIMEOUT = Duration.ofSeconds(10);
     private static final long SLOWEST_BYTES_PER_SECOND = 2_500_000;
-    private static final long FIRST_PAUSE_MILLIS = 50;
-    private static final long LONGEST_PAUSE_MILLIS = 1000;
 
     /**
      * After this much silence another feed is asked too. With the time for its bytes, a full-size block is posted again
@@ -38,7 +38,6 @@ public final class FeedClient {
 
     private final ApiClient api;
     private final Failover feeds;
-    private final Duration patience;
 
     public FeedClient(ApiClient api, URI feed) {
         this(api, feed, DEFAULT_PATIENCE);
@@ -48,11 +47,10 @@ public final class FeedClient {
         this(api, List.of(feed), patience);
     }
 
-    /** @param patience no new round of attempts begins later than this after the first; zero means one round */
+    /** @param patience no feed is asked again later than this after a call began; with zero, each is asked at most once */
     public FeedClient(ApiClient api, List<URI> feeds, Duration patience) {
         this.api = api;
-        this.feeds = new Failover(feeds);
-        this.patience = patience;
+        this.feeds = new Failover(feeds, patience);
     }
 
     /** Returns once a feed has stored the block, and it is the head or was known before. */
@@ -106,35 +104,28 @@ public final class FeedClient {
         return post(json, "application/json", query);
     }
 
+    /** Like {@link #publishJson}, but a block that is too large as JSON may still fit in the binary form. */
+    Receipt publishInEitherForm(byte[] json, PostQuery query) throws IOException, InterruptedException {
+        try {
+            return publishJson(json, query);
+        } catch (RefusedException e) {
+            if (!e.code().equals("too_large")) {
+                throw e;
+            }
+        }
+        return post(BinaryBlock.toBytes(BlockJson.read(new ByteArrayInputStream(json))), BinaryBlock.MEDIA_TYPE, query);
+    }
+
     public LedgerView ledger() throws IOException, InterruptedException {
-        return retrying(feed -> api.get(feed.resolve("/v1/ledger"), LedgerView.class, READ_TIMEOUT), SILENCE);
+        return feeds.call(feed -> api.get(feed.resolve("/v1/ledger"), LedgerView.class, READ_TIMEOUT), SILENCE);
     }
 
     private Receipt post(byte[] body, String mediaType, PostQuery query) throws IOException, InterruptedException {
         Duration timeout = POST_TIMEOUT
                 .plusSeconds(body.length / SLOWEST_BYTES_PER_SECOND)
                 .plus(query.awaitTip() ? TIP_WAIT : Duration.ZERO);
-        return retrying(
+        return feeds.call(
                 feed -> api.post(feed.resolve(query.path()), mediaType, body, Receipt.class, timeout),
                 SILENCE.plusMillis(body.length / USUAL_BYTES_PER_MILLISECOND));
-    }
-
-    private <T> T retrying(Failover.Call<T> call, Duration silence) throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS)) {
-            try {
-                return feeds.call(call, silence);
-            } catch (RefusedException e) {
-                throw e;
-            } catch (IOException e) {
-                if (Duration.ofNanos(System.nanoTime() - startNanos)
-                                .plusMillis(pauseMillis)
-                                .compareTo(patience)
-                        > 0) {
-                    throw e;
-                }
-            }
-            Thread.sleep(pauseMillis);
-        }
     }
 }

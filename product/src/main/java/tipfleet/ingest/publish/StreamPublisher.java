@@ -2,26 +2,35 @@ package tipfleet.ingest.publish;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockjson.BlockJson;
 
 /**
  * Publishes blocks that come one by one, with nothing to say where a branch ends. Belongs to one thread.
  *
- * <p>A child of the head is posted at once. Any other block begins a branch, which lasts while each block is the child
- * of the one before. So a branch's newest block is held back until it is known whether it is the last.
+ * <p>A child of the head is posted at once, and so is a block that cannot move the head, such as a repeat. Any other
+ * block begins a branch, which lasts while each block is the child of the one before. So a branch's newest block is held
+ * back until it is known whether it is the last.
  */
-public final class StreamPublisher {
-    private record Held(BlockHeader header, BranchPoster.Piece piece, BranchPoster branch) {}
+public final class StreamPublisher implements AutoCloseable {
+    /** @param replaces the head when it began */
+    private record Branch(BranchPoster poster, @Nullable BlockHeader replaces, Set<Hash> hashes) {}
+
+    private record Held(BlockHeader header, byte[] json, Branch branch) {}
 
     private final FeedClient client;
     private final boolean stageOnly;
     private final Consumer<Receipt> receipts;
+    private final UnservedPosts unserved;
     private @Nullable Held held;
     private byte[] lastJson = new byte[0];
 
@@ -30,6 +39,7 @@ public final class StreamPublisher {
         this.client = client;
         this.stageOnly = stageOnly;
         this.receipts = receipts;
+        unserved = new UnservedPosts(client);
     }
 
     public void publish(Block block) throws IOException, InterruptedException {
@@ -42,35 +52,82 @@ public final class StreamPublisher {
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         BlockJson.write(block, json);
         lastJson = json.toByteArray();
-        if (held != null && held.header().hash().equals(block.parent())) {
-            receipts.accept(held.branch().add(held.piece()));
-            held = new Held(block.header(), piece(lastJson), held.branch());
+        Held parent = held;
+        if (parent != null && parent.header().hash().equals(block.parent())) {
+            receipts.accept(parent.branch().poster().add(placement -> post(parent, placement)));
+            held = new Held(block.header(), lastJson, parent.branch());
             return;
         }
         finishBranch();
-        BlockHeader head = client.ledger().head();
-        Placement last =
-                new Placement(stageOnly, head == null ? null : head.hash(), new Finality(null, null, stateFrom));
-        held = new Held(block.header(), piece(lastJson), new BranchPoster(last));
-        if (stageOnly || head == null || head.hash().equals(block.parent())) {
+        LedgerView ledger = client.ledger();
+        unserved.dropServed(ledger);
+        Finality marks = new Finality(null, null, stateFrom);
+        if (stageOnly || !canBecomeHead(block.header(), ledger)) {
+            // As the head, and after the present one, a spent block would say that the ledger has returned to it.
+            Receipt receipt = post(block.header(), lastJson, Placement.STAGED.with(marks));
+            if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
+                receipts.accept(receipt);
+                return;
+            }
+            ledger = client.ledger();
+        }
+        BlockHeader head = ledger.head();
+        BranchPoster poster = new BranchPoster(new Placement(false, head == null ? null : head.hash(), marks));
+        held = new Held(block.header(), lastJson, new Branch(poster, head, new HashSet<>()));
+        if (head == null || head.hash().equals(block.parent())) {
             finishBranch();
         }
     }
 
+    /** Whether a block is held back whose branch is higher than the head that it replaces. */
+    public boolean hasOutgrownHead() {
+        BlockHeader replaced = held == null ? null : held.branch().replaces();
+        return held != null && replaced != null && held.header().height() > replaced.height();
+    }
+
     /** Posts the block that is held back, if there is one, as the last of its branch. */
     public void finishBranch() throws IOException, InterruptedException {
-        if (held != null) {
-            receipts.accept(held.branch().finish(held.piece()));
+        Held last = held;
+        if (last != null) {
+            receipts.accept(last.branch().poster().finish(placement -> post(last, placement)));
             held = null;
         }
     }
 
     /** Waits until the last block that was published, or a newer one, is the tip. */
     public Receipt awaitTip() throws IOException, InterruptedException {
-        return client.publishJson(lastJson, new PostQuery(Placement.STAGED, true));
+        return client.publishInEitherForm(lastJson, new PostQuery(Placement.STAGED, true));
     }
 
-    private BranchPoster.Piece piece(byte[] json) {
-        return placement -> client.publishJson(json, new PostQuery(placement, false));
+    @Override
+    public void close() throws IOException {
+        unserved.close();
+    }
+
+    /** Another publisher of the same ledger may have moved the head along this very branch. */
+    private Receipt post(Held block, Placement placement) throws IOException, InterruptedException {
+        block.branch().hashes().add(block.header().hash());
+        try {
+            return post(block.header(), block.json(), placement);
+        } catch (RefusedException e) {
+            BlockHeader head = e.code().equals("head_moved") ? client.ledger().head() : null;
+            if (head == null || head.hash().equals(placement.after()) || !block.branch().hashes().contains(head.hash())) {
+                throw e;
+            }
+            return post(block, placement.onlyAfter(head.hash()));
+        }
+    }
+
+    private Receipt post(BlockHeader block, byte[] json, Placement placement) throws IOException, InterruptedException {
+        unserved.keep(block, json);
+        return client.publishInEitherForm(json, new PostQuery(placement, false));
+    }
+
+    /** Whether it is not spent, and hangs from a block that is not settled or from the newest final one. */
+    private static boolean canBecomeHead(BlockHeader block, LedgerView ledger) {
+        boolean spent = ledger.blocks().stream().anyMatch(known -> known.hash().equals(block.hash()));
+        boolean attached = Stream.concat(ledger.blocks().stream(), ledger.staged().stream())
+                .anyMatch(known -> known.hash().equals(block.parent()) || known.parent().equals(block.parent()));
+        return ledger.head() == null || (!spent && attached && block.height() > ledger.finalHeight());
     }
 }

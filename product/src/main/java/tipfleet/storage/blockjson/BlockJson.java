@@ -25,7 +25,10 @@ import tools.jackson.core.json.JsonFactory;
 /** Reads and writes one block as JSON, streaming. Neither direction closes its stream. */
 public final class BlockJson {
     static final String STATE_FROM = "stateFrom";
+
+    /** Of an {@code ethereum} member, which counts from the member itself in every form of a block. */
     static final int MAX_DEPTH = 32;
+
     static final int MAX_MEMBERS = 1024;
     static final int MAX_NAME_LENGTH = 256;
 
@@ -34,7 +37,8 @@ public final class BlockJson {
 
     static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(MAX_DEPTH)
+                    // The block, its list of transactions and a transaction lie around a member.
+.maxNestingDepth(MAX_DEPTH + 3)
                     .maxNameLength(MAX_NAME_LENGTH)
                     .maxStringLength("0x".length() + 2 * MAX_MEMBER_BYTES)
                     .build())

@@ -22,14 +22,17 @@ final class CanonicalJson {
     /** Consumes the object that the parser is at. */
     static Bytes object(JsonParser json) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        writeObject(json, out);
+        writeObject(json, out, 1);
         return Bytes.wrap(out.toByteArray());
     }
 
-    private static void write(JsonParser json, ByteArrayOutputStream out) {
+    private static void write(JsonParser json, ByteArrayOutputStream out, int depth) {
+        if (depth > BlockJson.MAX_DEPTH && json.currentToken().isStructStart()) {
+            throw new IllegalArgumentException("the nesting depth is over " + BlockJson.MAX_DEPTH);
+        }
         switch (json.currentToken()) {
-            case START_OBJECT -> writeObject(json, out);
-            case START_ARRAY -> writeArray(json, out);
+            case START_OBJECT -> writeObject(json, out, depth);
+            case START_ARRAY -> writeArray(json, out, depth);
             case VALUE_STRING -> writeString(json.getString(), out);
             default -> out.writeBytes(json.getString().getBytes(UTF_8));
         }
@@ -38,14 +41,14 @@ final class CanonicalJson {
         }
     }
 
-    private static void writeObject(JsonParser json, ByteArrayOutputStream out) {
+    private static void writeObject(JsonParser json, ByteArrayOutputStream out, int depth) {
         Map<String, ByteArrayOutputStream> sorted = new TreeMap<>();
         Members members = new Members(json);
         for (String name = members.next(); name != null; name = members.next()) {
             ByteArrayOutputStream member = new ByteArrayOutputStream();
             writeString(name, member);
             member.write(':');
-            write(json, member);
+            write(json, member, depth + 1);
             sorted.put(name, member);
         }
         out.write('{');
@@ -59,13 +62,13 @@ final class CanonicalJson {
         out.write('}');
     }
 
-    private static void writeArray(JsonParser json, ByteArrayOutputStream out) {
+    private static void writeArray(JsonParser json, ByteArrayOutputStream out, int depth) {
         out.write('[');
         for (int i = 0; json.nextToken() != JsonToken.END_ARRAY; i++) {
             if (i > 0) {
                 out.write(',');
             }
-            write(json, out);
+            write(json, out, depth + 1);
         }
         out.write(']');
     }

@@ -1,5 +1,6 @@
 package tipfleet.ingest.feed;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     static final long START_NANOS = 200_000_000;
 
     final Seats seats;
+    final AtomicInteger returns = new AtomicInteger();
     volatile boolean replicaKnowsHistory = true;
     volatile int maxAhead = MAX_AHEAD;
     volatile long stagingRoom = Long.MAX_VALUE;
@@ -141,7 +143,11 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                 }
             }
             case FromFeed.Register(BlockInfo block, Placement placement, long request, Long _) -> {
-                Verdict verdict = new PostRules(maxAhead, stagingRoom).judge(chain, block, placement);
+                PostRules rules = new PostRules(maxAhead, stagingRoom);
+                Verdict verdict = rules.judge(chain, block, placement);
+                if (verdict == Verdict.KNOWN && rules.isReturn(chain, block, placement)) {
+                    returns.incrementAndGet();
+                }
                 if (verdict == Verdict.REGISTERED) {
                     apply(
                             placement.staged()
