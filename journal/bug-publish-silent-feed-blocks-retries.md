@@ -8,4 +8,4 @@ its block had become the tip.
 **Fix.** There are no rounds. Each feed that fails is asked again after a pause of its own, for as long as the patience lasts.
 `follow` and `synthetic` use the same client.
 
-**Test.** `FailoverTest.aFeedThatFailedIsAskedAgainWhileAnotherIsSilent`.
+**Test.** `FeedFailoverTest.aFeedThatFailedIsAskedAgainWhileAnotherIsSilent`.

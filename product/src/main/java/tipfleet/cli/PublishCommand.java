@@ -1,7 +1,5 @@
 package tipfleet.cli;
 
-import tipfleet.ingest.publish.BranchEnd;
-import org.jspecify.annotations.Nullable;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,12 +10,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tipfleet.ingest.publish.BranchEnd;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.StreamPublisher;
@@ -95,7 +95,7 @@ final class PublishCommand implements Callable<Integer> {
         try (ApiClient api = new ApiClient(feed.credentials());
                 InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file);
                 StreamPublisher publisher =
-                    new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print)) {
+                        new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print)) {
             publishAll(new WatchedInput(in), publisher);
             return awaitTip && print(publisher.awaitTip()) != Receipt.Status.TIP ? 1 : 0;
         }

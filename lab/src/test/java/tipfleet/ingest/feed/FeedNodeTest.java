@@ -1,11 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.protocol.ledger.Amount;
-import tipfleet.protocol.ledger.Address;
-import tipfleet.protocol.ledger.Account;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicBoolean;
-import tipfleet.protocol.chain.Verdict;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +23,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +41,10 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Verdict;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
@@ -58,6 +58,7 @@ import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.testing.KnownIssue;
 
 class FeedNodeTest {
     private static final Duration EVENTUALLY = Duration.ofSeconds(20);
@@ -154,6 +155,10 @@ class FeedNodeTest {
     void malformedParametersAreNamed() throws Exception {
         byte[] child = json(blocks.child(first, 1));
         Map.of(
+                        "heda=false",
+                        "heda:",
+                        "head=true&head=false",
+                        "head:",
                         "head=no",
                         "head:",
                         "after=0x12",
@@ -206,7 +211,10 @@ class FeedNodeTest {
         Block second = blocks.child(first, 1);
         try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
             stream.publish(second);
-            Path file = files().stream().filter(each -> each.toString().contains(second.hash().toString())).findFirst().orElseThrow();
+            Path file = files().stream()
+                    .filter(each -> each.toString().contains(second.hash().toString()))
+                    .findFirst()
+                    .orElseThrow();
 
             Files.delete(file);
 
@@ -423,7 +431,8 @@ class FeedNodeTest {
     void aBlockThatSettledAndWasForgottenWhileTheFeedWasCutOffIsNotCalledAbandoned() throws Exception {
         Block second = blocks.child(first, 1);
         Future<Receipt> waiting = inBackground(() -> client.publishAndAwaitTip(second));
-        await().atMost(EVENTUALLY).until(() -> second.header().equals(client.ledger().head()));
+        await().atMost(EVENTUALLY)
+                .until(() -> second.header().equals(client.ledger().head()));
         Block marker = blocks.child(second, 1);
         client.publish(marker);
         coordinator.cutOff = true;
@@ -444,7 +453,8 @@ class FeedNodeTest {
         serve(6);
 
         assertThat(client.restore(rival).status()).isEqualTo(Receipt.Status.ABANDONED);
-        assertThat(bucket.keys()).noneMatch(key -> key.contains(rival.hash().toString().substring(2)));
+        assertThat(bucket.keys())
+                .noneMatch(key -> key.contains(rival.hash().toString().substring(2)));
     }
 
     @Test
@@ -467,7 +477,10 @@ class FeedNodeTest {
         AtomicBoolean done = new AtomicBoolean();
         List<Future<Receipt>> laggards = Stream.generate(() -> inBackground(() -> {
                     while (!done.get()) {
-                        assertRefused(() -> client.publish(refused, Placement.HEAD.onlyAfter(refused.hash())), 409, "head_moved");
+                        assertRefused(
+                                () -> client.publish(refused, Placement.HEAD.onlyAfter(refused.hash())),
+                                409,
+                                "head_moved");
                     }
                     return null;
                 }))
@@ -487,13 +500,18 @@ class FeedNodeTest {
     void postingAServedBlockAgainMendsTheArchivesCopy() throws Exception {
         Block old = serve(6).get(1);
         await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 6);
-        String key = bucket.keys().stream().filter(each -> each.contains(old.hash().toString().substring(2))).findFirst().orElseThrow();
+        String key = bucket.keys().stream()
+                .filter(each -> each.contains(old.hash().toString().substring(2)))
+                .findFirst()
+                .orElseThrow();
         byte[] sound = bucket.get(key, EVENTUALLY).orElseThrow();
         bucket.flipBit(key);
 
         client.publish(old);
 
-        await().atMost(EVENTUALLY).untilAsserted(() -> assertThat(bucket.get(key, EVENTUALLY)).hasValueSatisfying(bytes -> assertThat(bytes).isEqualTo(sound)));
+        await().atMost(EVENTUALLY)
+                .untilAsserted(() -> assertThat(bucket.get(key, EVENTUALLY))
+                        .hasValueSatisfying(bytes -> assertThat(bytes).isEqualTo(sound)));
     }
 
     @Test
@@ -546,6 +564,15 @@ class FeedNodeTest {
 
         assertThat(client.ledger().missing()).containsExactly(second.hash());
         assertThat(client.ledger().head()).isEqualTo(second.header());
+    }
+
+    @Test
+    void anAcceptedBlockOutlastsItsFeedsDisk() throws Exception {
+        feed.close();
+        startFeed("wiped");
+        List<Hash> missing = client.ledger().missing();
+
+        KnownIssue.shows(() -> assertThat(missing).isEmpty());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.protocol.chain.Finality;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Staged;
@@ -51,8 +51,8 @@ final class ChainViews {
                 tip == null ? null : tip.block().header(),
                 forkLimit(chain),
                 marks.stateFrom(),
- marks.safe(),
- marks.finalized(),
+                marks.safe(),
+                marks.finalized(),
                 Stream.concat(newestFinal, chain.blocks().stream().map(Registered::block))
                         .map(BlockInfo::header)
                         .toList(),

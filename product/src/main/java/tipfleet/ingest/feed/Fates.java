@@ -38,8 +38,9 @@ final class Fates {
     Status await(BlockInfo block, Duration timeout) throws InterruptedException {
         Reading reading = registrar.awaitServed(timeout, chain -> read(block, chain));
         if (reading == null) {
-            throw notReached("the block is registered, but the tip has not reached it in %d s; post it again to wait longer"
-                    .formatted(timeout.toSeconds()));
+            throw notReached(
+                    "the block is registered, but the tip has not reached it in %d s; post it again to wait longer"
+                            .formatted(timeout.toSeconds()));
         } else if (reading.status() != null) {
             return reading.status();
         }
@@ -54,7 +55,8 @@ final class Fates {
         BlockInfo known = chain.known(block.hash());
         Registered entry = chain.find(block.hash());
         if (!block.equals(known)) {
-            return new Reading(chain, known == null && chain.findDropped(block.hash()) != null ? Status.ABANDONED : null);
+            return new Reading(
+                    chain, known == null && chain.findDropped(block.hash()) != null ? Status.ABANDONED : null);
         } else if (entry == null) {
             return chain.recentSettled().stream()
                     .filter(settled -> settled.block().equals(block))
@@ -65,7 +67,8 @@ final class Fates {
             return new Reading(chain, Status.TIP);
         }
         // A return to its branch has made it wanted again, even though the tip is newer.
-        boolean passedOver = chain.tipOrder() > entry.order() && !chain.headBranch().contains(entry);
+        boolean passedOver =
+                chain.tipOrder() > entry.order() && !chain.headBranch().contains(entry);
         return passedOver ? new Reading(chain, Status.ABANDONED) : null;
     }
 

@@ -1,7 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.protocol.chain.Tip;
-import tipfleet.ingest.publish.LedgerView;
 import static tipfleet.runtime.net.CredentialRole.MONITOR;
 import static tipfleet.runtime.net.CredentialRole.OPERATOR;
 import static tipfleet.runtime.net.CredentialRole.PUBLISHER;
@@ -16,8 +14,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.ingest.publish.LedgerView;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.Peer;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.NodeReport;
 import tipfleet.runtime.control.CoordinatorLinks;
@@ -90,12 +90,15 @@ public final class FeedNode implements AutoCloseable {
                         "/v1/blocks",
                         Set.of(PUBLISHER),
                         new PublishRoute(
-                                new BodyBudget(settings.maxRequestBytes()), reader, intake, new Fates(registrar, oldBlocks), metrics))
-                .route(
-                        "GET",
-                        "/v1/ledger",
-                        Set.of(PUBLISHER, OPERATOR, MONITOR),
-                        call -> call.respondJson(200, ledger(registrar, spool)))
+                                new BodyBudget(settings.maxRequestBytes()),
+                                reader,
+                                intake,
+                                new Fates(registrar, oldBlocks),
+                                metrics))
+                .route("GET", "/v1/ledger", Set.of(PUBLISHER, OPERATOR, MONITOR), call -> {
+                    call.allowOnlyParameters();
+                    call.respondJson(200, ledger(registrar, spool));
+                })
                 .monitoring(() -> registrar.current() != null, metrics)
                 .start();
         LOG.info("{} takes blocks on {}", settings.id(), api.endpoint());
@@ -106,7 +109,9 @@ public final class FeedNode implements AutoCloseable {
         // In this order, the chain has the tip.
         Tip tip = registrar.awaitServedTip();
         return ChainViews.ledger(
-                registrar.lastKnown(), tip, block -> spool.has(block) || !registrar.missing().contains(block.hash()));
+                registrar.lastKnown(),
+                tip,
+                block -> spool.has(block) || !registrar.missing().contains(block.hash()));
     }
 
     private EventLoopGroup eventLoop(String name) {

@@ -1,7 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.protocol.chain.PostRules;
-import tipfleet.protocol.chain.LogPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +10,9 @@ import org.slf4j.LoggerFactory;
 import tipfleet.ingest.feed.PostReader.Posted;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
@@ -84,7 +84,8 @@ final class Intake {
     }
 
     /** A known block gets the file that it was registered with, in whichever format that was. */
-    private Prepared prepare(Posted posted, boolean attached, boolean namesHead, Chain chain) throws InterruptedException {
+    private Prepared prepare(Posted posted, boolean attached, boolean namesHead, Chain chain)
+            throws InterruptedException {
         Block block = posted.block();
         BlockInfo known = chain.known(block.hash());
         if (known != null) {
@@ -111,7 +112,8 @@ final class Intake {
 
     /** A post that names the head may say that the ledger has returned to an abandoned block, which the log must hear. */
     private static Standing standing(BlockInfo known, boolean namesHead, Chain chain) {
-        if (chain.recentSettled().stream().anyMatch(entry -> entry.block().equals(known) && !(entry.abandoned() && namesHead))) {
+        if (chain.recentSettled().stream()
+                .anyMatch(entry -> entry.block().equals(known) && !(entry.abandoned() && namesHead))) {
             return Standing.SETTLED;
         }
         return chain.served().contains(known) ? Standing.SERVED : Standing.UNSERVED;

@@ -1,10 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.ingest.publish.Receipt;
-import tipfleet.protocol.chain.LogPage;
-import tipfleet.protocol.chain.Chain;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +12,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -59,7 +59,9 @@ final class OldBlocks implements AutoCloseable {
         List<Hash> digests() {
             return answer.join()
                     .orElseThrow(() -> new ApiException(
-                            503, "replicas_away", "neither the archive nor a replica can say whether the hash is new; retry"));
+                            503,
+                            "replicas_away",
+                            "neither the archive nor a replica can say whether the hash is new; retry"));
         }
     }
 
@@ -79,13 +81,16 @@ final class OldBlocks implements AutoCloseable {
         if (LogPage.firstRemembered(chain) == 0) {
             return new EarlierUses(chain.settledCount(), CompletableFuture.completedFuture(Optional.of(List.of())));
         }
-        CompletableFuture<Optional<List<Hash>>> settled = answerOf(() -> find(block, chain).map(Stored::digest).stream().toList());
+        CompletableFuture<Optional<List<Hash>>> settled =
+                answerOf(() -> find(block, chain).map(Stored::digest).stream().toList());
         CompletableFuture<Optional<List<Hash>>> archived = answerOf(() -> archive.versions(block, TIMEOUT).stream()
                 .map(ArchivedBlocks.Version::digest)
                 .toList());
-        return new EarlierUses(chain.settledCount(), settled.copy()
-                .completeOnTimeout(Optional.empty(), REPLICAS_FIRST.toNanos(), TimeUnit.NANOSECONDS)
-                .thenCompose(early -> early.isPresent() ? settled : either(settled, archived)));
+        return new EarlierUses(
+                chain.settledCount(),
+                settled.copy()
+                        .completeOnTimeout(Optional.empty(), REPLICAS_FIRST.toNanos(), TimeUnit.NANOSECONDS)
+                        .thenCompose(early -> early.isPresent() ? settled : either(settled, archived)));
     }
 
     /**
@@ -98,7 +103,8 @@ final class OldBlocks implements AutoCloseable {
             return Optional.empty();
         }
         List<Callable<Optional<Stored>>> questions = replicas.get().stream()
-                .<Callable<Optional<Stored>>>map(replica -> () -> ask(replica, "/v1/stored/" + block + "?settled=" + forgotten))
+                .<Callable<Optional<Stored>>>map(
+                        replica -> () -> ask(replica, "/v1/stored/" + block + "?settled=" + forgotten))
                 .toList();
         if (questions.isEmpty()) {
             throw unavailable("none is live");
@@ -118,18 +124,22 @@ final class OldBlocks implements AutoCloseable {
     }
 
     private <T> CompletableFuture<Optional<T>> answerOf(Callable<T> question) {
-        return CompletableFuture.supplyAsync(() -> {
-            try {
-                return Optional.of(question.call());
-            } catch (Exception e) {
-                LOG.debug("no word of a hash: {}", e.toString());
-                return Optional.<T>empty();
-            }
-        }, threads).completeOnTimeout(Optional.empty(), TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            try {
+                                return Optional.of(question.call());
+                            } catch (Exception e) {
+                                LOG.debug("no word of a hash: {}", e.toString());
+                                return Optional.<T>empty();
+                            }
+                        },
+                        threads)
+                .completeOnTimeout(Optional.empty(), TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** The first answer, or nothing if neither gives one. */
-    private static <T> CompletableFuture<Optional<T>> either(CompletableFuture<Optional<T>> one, CompletableFuture<Optional<T>> other) {
+    private static <T> CompletableFuture<Optional<T>> either(
+            CompletableFuture<Optional<T>> one, CompletableFuture<Optional<T>> other) {
         CompletableFuture<Optional<T>> oneFirst = one.thenCompose(answer -> answer.isPresent() ? one : other);
         CompletableFuture<Optional<T>> otherFirst = other.thenCompose(answer -> answer.isPresent() ? other : one);
         return oneFirst.applyToEither(otherFirst, answer -> answer);
@@ -152,8 +162,6 @@ final class OldBlocks implements AutoCloseable {
 
     private static ApiException unavailable(String cause) {
         return new ApiException(
-                503,
-                "replicas_away",
-                "no replica can say whether the block has settled (" + cause + "); retry");
+                503, "replicas_away", "no replica can say whether the block has settled (" + cause + "); retry");
     }
 }

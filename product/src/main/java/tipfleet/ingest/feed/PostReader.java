@@ -1,10 +1,10 @@
 package tipfleet.ingest.feed;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.BranchBody;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.ledger.Block;

@@ -1,6 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.protocol.chain.BlockInfo;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -9,6 +8,7 @@ import java.io.InputStream;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiException;

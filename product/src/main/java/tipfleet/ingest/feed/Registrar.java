@@ -1,14 +1,13 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.protocol.chain.Tip;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
@@ -24,6 +23,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.NodeReport;
@@ -145,12 +145,14 @@ final class Registrar {
                 T answer = question.apply(seen);
                 return answer == null ? null : new Chosen<>(answer, seen.epoch(), copies);
             });
-            Boolean stands = chosen == null ? null : await(Duration.ofNanos(deadlineNanos - System.nanoTime()),
-                    _ -> copies == chosen.copy() && servedEpoch < chosen.epoch() ? null : copies == chosen.copy());
-            if (chosen == null || stands == null) {
+            if (chosen == null) {
                 return null;
-            } else if (stands) {
-                return chosen.answer();
+            }
+            Long copy = await(
+                    Duration.ofNanos(deadlineNanos - System.nanoTime()),
+                    _ -> copies != chosen.copy() || servedEpoch >= chosen.epoch() ? Long.valueOf(copies) : null);
+            if (copy == null || copy == chosen.copy()) {
+                return copy == null ? null : chosen.answer();
             }
         }
     }

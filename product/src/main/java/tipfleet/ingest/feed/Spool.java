@@ -1,13 +1,12 @@
 package tipfleet.ingest.feed;
 
-import java.util.Comparator;
-import tipfleet.protocol.chain.LogPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.blockfile.BlockFile;
@@ -224,7 +224,9 @@ final class Spool {
             BlockFile.verify(path(block), block);
             countFailures(block, false);
         } catch (IOException e) {
-            if (e instanceof DamagedFileException || Files.notExists(path(block)) || countFailures(block, true) >= MAX_FAILED_CHECKS) {
+            if (e instanceof DamagedFileException
+                    || Files.notExists(path(block))
+                    || countFailures(block, true) >= MAX_FAILED_CHECKS) {
                 LOG.warn("{} is damaged; publishing its block again restores it", path(block));
                 drop(block);
             } else {

@@ -1,8 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.runtime.net.ApiException;
-import tipfleet.ingest.feed.Spool.Duty;
-import tipfleet.ingest.feed.Spool.Due;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -10,8 +7,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.ingest.feed.Spool.Due;
+import tipfleet.ingest.feed.Spool.Duty;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchivedBlocks;
@@ -74,7 +74,8 @@ final class SpoolArchiver implements AutoCloseable {
     /** Returns how long to rest. */
     private Duration uploadSome(List<Due> all, Chain current) throws InterruptedException {
         // The replicas may be away, and no served block should wait for them.
-        List<Due> served = all.stream().filter(each -> each.duty() != Duty.IDENTIFY).toList();
+        List<Due> served =
+                all.stream().filter(each -> each.duty() != Duty.IDENTIFY).toList();
         List<Due> due = served.isEmpty() ? all : served;
         int count = 1;
         for (long bytes = due.getFirst().block().sizeBytes(); count < Math.min(due.size(), MAX_AT_ONCE); count++) {
@@ -121,6 +122,9 @@ final class SpoolArchiver implements AutoCloseable {
     }
 
     private boolean isSuperseded(BlockInfo block, Chain current) throws InterruptedException {
-        return oldBlocks.find(block.hash(), current).filter(old -> !old.info().equals(block)).isPresent();
+        return oldBlocks
+                .find(block.hash(), current)
+                .filter(old -> !old.info().equals(block))
+                .isPresent();
     }
 }

@@ -16,7 +16,7 @@ public final class BranchEnd {
     private long outgrownNanos;
     private boolean outgrown;
 
-    /** @param outgrownHead whether the block is held back, on a branch that is higher than the head that it replaces */
+    /** Notes a block, and whether it is held back on a branch that is higher than the head that it replaces. */
     public void blockCame(boolean outgrownHead, long nowNanos) {
         lastBlockNanos = nowNanos;
         outgrownNanos = outgrown ? outgrownNanos : nowNanos;
@@ -25,7 +25,8 @@ public final class BranchEnd {
 
     /** Whether the branch ends now, if no more input is on its way. The next block then begins anew. */
     public boolean isReached(long nowNanos) {
-        boolean reached = nowNanos - lastBlockNanos >= PAUSE.toNanos() || (outgrown && nowNanos - outgrownNanos >= BURST.toNanos());
+        boolean reached = nowNanos - lastBlockNanos >= PAUSE.toNanos()
+                || (outgrown && nowNanos - outgrownNanos >= BURST.toNanos());
         outgrown &= !reached;
         return reached;
     }

@@ -29,7 +29,11 @@ final class Failover {
     }
 
     /** @param pauseMillis what came before the attempt */
-    private record Ending<T>(int feed, long pauseMillis, @Nullable T answer, @Nullable Exception failure) {}
+    private record Ending<T>(
+            int feed,
+            long pauseMillis,
+            @Nullable T answer,
+            @Nullable Exception failure) {}
 
     private final List<URI> feeds;
     private final Duration patience;
@@ -73,7 +77,8 @@ final class Failover {
                 askNext = isFaultOfTheFeed(ending.failure());
                 long pauseMillis = Math.clamp(2 * ending.pauseMillis(), FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
                 quietNanos = silence.plusMillis(askNext ? 0 : pauseMillis).toNanos();
-                Duration spent = Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(pauseMillis);
+                Duration spent =
+                        Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(pauseMillis);
                 if (isRetryable(ending.failure()) && spent.compareTo(patience) <= 0) {
                     attempts.removeIf(attempt -> !attempt.isAlive());
                     attempts.add(start(call, ending.feed(), pauseMillis, endings));

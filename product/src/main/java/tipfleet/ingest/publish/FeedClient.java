@@ -1,6 +1,5 @@
 package tipfleet.ingest.publish;
 
-import tipfleet.storage.blockjson.BlockJson;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -11,6 +10,7 @@ import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.storage.blockfile.BinaryBlock;
+import tipfleet.storage.blockjson.BlockJson;
 
 /**
  * Publishes blocks to a fleet, through any of its feeds. Safe for any thread.

@@ -13,6 +13,7 @@ import tipfleet.runtime.net.ApiException;
 public record PostQuery(Placement placement, boolean awaitTip) {
     /** Throws the {@link ApiException} to answer with if a parameter is malformed. */
     public static PostQuery of(ApiCall call) {
+        call.allowOnlyParameters("head", "after", "safe", "finalized", "stateFrom", "wait");
         String wait = call.parameter("wait");
         if (wait != null && !wait.equals("tip")) {
             throw ApiException.badRequest("wait: the only value is tip");

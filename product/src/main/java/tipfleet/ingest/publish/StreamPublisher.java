@@ -11,6 +11,7 @@ import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockjson.BlockJson;
 
@@ -25,7 +26,7 @@ public final class StreamPublisher implements AutoCloseable {
     /** @param replaces the head when it began */
     private record Branch(BranchPoster poster, @Nullable BlockHeader replaces, Set<Hash> hashes) {}
 
-    private record Held(BlockHeader header, byte[] json, Branch branch) {}
+    private record Held(BlockHeader header, Bytes json, Branch branch) {}
 
     private final FeedClient client;
     private final boolean stageOnly;
@@ -55,7 +56,7 @@ public final class StreamPublisher implements AutoCloseable {
         Held parent = held;
         if (parent != null && parent.header().hash().equals(block.parent())) {
             receipts.accept(parent.branch().poster().add(placement -> post(parent, placement)));
-            held = new Held(block.header(), lastJson, parent.branch());
+            held = new Held(block.header(), Bytes.wrap(lastJson), parent.branch());
             return;
         }
         finishBranch();
@@ -73,7 +74,7 @@ public final class StreamPublisher implements AutoCloseable {
         }
         BlockHeader head = ledger.head();
         BranchPoster poster = new BranchPoster(new Placement(false, head == null ? null : head.hash(), marks));
-        held = new Held(block.header(), lastJson, new Branch(poster, head, new HashSet<>()));
+        held = new Held(block.header(), Bytes.wrap(lastJson), new Branch(poster, head, new HashSet<>()));
         if (head == null || head.hash().equals(block.parent())) {
             finishBranch();
         }
@@ -108,10 +109,12 @@ public final class StreamPublisher implements AutoCloseable {
     private Receipt post(Held block, Placement placement) throws IOException, InterruptedException {
         block.branch().hashes().add(block.header().hash());
         try {
-            return post(block.header(), block.json(), placement);
+            return post(block.header(), block.json().array(), placement);
         } catch (RefusedException e) {
             BlockHeader head = e.code().equals("head_moved") ? client.ledger().head() : null;
-            if (head == null || head.hash().equals(placement.after()) || !block.branch().hashes().contains(head.hash())) {
+            if (head == null
+                    || head.hash().equals(placement.after())
+                    || !block.branch().hashes().contains(head.hash())) {
                 throw e;
             }
             return post(block, placement.onlyAfter(head.hash()));
@@ -127,7 +130,8 @@ public final class StreamPublisher implements AutoCloseable {
     private static boolean canBecomeHead(BlockHeader block, LedgerView ledger) {
         boolean spent = ledger.blocks().stream().anyMatch(known -> known.hash().equals(block.hash()));
         boolean attached = Stream.concat(ledger.blocks().stream(), ledger.staged().stream())
-                .anyMatch(known -> known.hash().equals(block.parent()) || known.parent().equals(block.parent()));
+                .anyMatch(known ->
+                        known.hash().equals(block.parent()) || known.parent().equals(block.parent()));
         return ledger.head() == null || (!spent && attached && block.height() > ledger.finalHeight());
     }
 }

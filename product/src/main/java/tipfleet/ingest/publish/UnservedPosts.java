@@ -47,7 +47,8 @@ final class UnservedPosts implements AutoCloseable {
 
     synchronized void keep(BlockHeader block, byte[] json) throws IOException {
         if (!kept.containsKey(block.hash())) {
-            SeekableByteChannel file = Files.newByteChannel(Files.createTempFile("tipfleet-publish", ".json"), READ, WRITE, DELETE_ON_CLOSE);
+            SeekableByteChannel file = Files.newByteChannel(
+                    Files.createTempFile("tipfleet-publish", ".json"), READ, WRITE, DELETE_ON_CLOSE);
             kept.put(block.hash(), new Kept(block.height(), file));
             Channels.newOutputStream(file).write(json);
         }
@@ -108,7 +109,9 @@ final class UnservedPosts implements AutoCloseable {
                 }
             }
         } catch (IOException e) {
-            LOG.warn("cannot look for blocks that the fleet has lost, or post them; will keep trying: {}", e.getMessage());
+            LOG.warn(
+                    "cannot look for blocks that the fleet has lost, or post them; will keep trying: {}",
+                    e.getMessage());
         }
     }
 
@@ -118,6 +121,8 @@ final class UnservedPosts implements AutoCloseable {
 
     private synchronized byte @Nullable [] read(Hash hash) throws IOException {
         Kept block = kept.get(hash);
-        return block == null ? null : Channels.newInputStream(block.json().position(0)).readAllBytes();
+        return block == null
+                ? null
+                : Channels.newInputStream(block.json().position(0)).readAllBytes();
     }
 }

@@ -35,7 +35,8 @@ final class PostCommands {
             placement = placement.onlyAfter(post.block().hash());
             room = 0;
         }
-        return new Command.RegisterBlock(post.block(), placement, maxAhead, room, PostRules.EDITION, post.request(), post.checkedSettled());
+        return new Command.RegisterBlock(
+                post.block(), placement, maxAhead, room, PostRules.EDITION, post.request(), post.checkedSettled());
     }
 
     /**

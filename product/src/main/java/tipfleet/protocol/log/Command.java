@@ -1,8 +1,8 @@
 package tipfleet.protocol.log;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.Placement;
@@ -28,7 +28,13 @@ public sealed interface Command {
      * @param checkedSettled how many settled entries the feed had looked for the block in, if it said
      */
     record RegisterBlock(
-            BlockInfo block, Placement placement, int maxAhead, long maxStagedBytes, int edition, long request, @Nullable Long checkedSettled)
+            BlockInfo block,
+            Placement placement,
+            int maxAhead,
+            long maxStagedBytes,
+            int edition,
+            long request,
+            @Nullable Long checkedSettled)
             implements Command {
         public RegisterBlock {
             placement = Objects.requireNonNullElse(placement, Placement.HEAD);

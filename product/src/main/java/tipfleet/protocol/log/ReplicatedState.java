@@ -1,6 +1,5 @@
 package tipfleet.protocol.log;
 
-import tipfleet.protocol.chain.LogPage;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -9,6 +8,7 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
+import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;

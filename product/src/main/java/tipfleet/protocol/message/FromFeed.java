@@ -30,7 +30,11 @@ public sealed interface FromFeed {
      * @param checkedSettled how many settled entries the feed has looked for the block in. A leader that has forgotten later
      *     ones cannot tell whether it is new. Null from release 0.5.0
      */
-    record Register(BlockInfo block, Placement placement, long request, @Nullable Long checkedSettled) implements FromFeed {
+    record Register(
+            BlockInfo block,
+            Placement placement,
+            long request,
+            @Nullable Long checkedSettled) implements FromFeed {
         public Register(BlockInfo block, Placement placement) {
             this(block, placement, 0, null);
         }

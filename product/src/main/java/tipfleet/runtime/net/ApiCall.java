@@ -50,6 +50,18 @@ public final class ApiCall {
         return values == null ? null : values.getFirst();
     }
 
+    /** Refuses any other query parameter, and a repeated one. Names that begin with {@code _} are for defeating caches. */
+    public void allowOnlyParameters(String... names) {
+        target.parameters().forEach((name, values) -> {
+            if (!name.startsWith("_") && !List.of(names).contains(name)) {
+                throw ApiException.badRequest(name + ": this route takes "
+                        + (names.length == 0 ? "no parameters" : "only " + String.join(", ", names)));
+            } else if (!name.startsWith("_") && values.size() > 1) {
+                throw ApiException.badRequest(name + ": the parameter appears twice");
+            }
+        });
+    }
+
     /** A required query parameter. An {@link IllegalArgumentException} from {@code parse} becomes a 400. */
     public <T> T parameter(String name, Function<String, T> parse) {
         String value = parameter(name);

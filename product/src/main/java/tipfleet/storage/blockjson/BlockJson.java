@@ -38,7 +38,7 @@ public final class BlockJson {
     static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     // The block, its list of transactions and a transaction lie around a member.
-.maxNestingDepth(MAX_DEPTH + 3)
+                    .maxNestingDepth(MAX_DEPTH + 3)
                     .maxNameLength(MAX_NAME_LENGTH)
                     .maxStringLength("0x".length() + 2 * MAX_MEMBER_BYTES)
                     .build())

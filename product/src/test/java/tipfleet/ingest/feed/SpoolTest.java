@@ -1,7 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.ingest.feed.Spool.Duty;
-import tipfleet.ingest.feed.Spool.Due;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.ingest.feed.Spool.Due;
+import tipfleet.ingest.feed.Spool.Duty;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GrowingChain;

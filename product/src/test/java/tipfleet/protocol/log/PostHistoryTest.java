@@ -18,6 +18,7 @@ import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.testing.KnownIssue;
 
 /** What earlier posts and tips mean for a later post, in the log of this release and in that of 0.5.0. */
 class PostHistoryTest {
@@ -166,6 +167,29 @@ class PostHistoryTest {
         assertThat(state.tooDeepFork()).isNull();
     }
 
+    @Test
+    void theTipFollowsAReturnToAnAbandonedBlock() {
+        BlockInfo first = serveLine(1).getFirst();
+        BlockInfo left = serve(blocks.childOf(first), Placement.HEAD);
+        BlockInfo head = serve(blocks.childOf(first), Placement.HEAD);
+
+        post(left, Placement.HEAD.onlyAfter(head.hash()));
+
+        KnownIssue.shows(() ->
+                assertThat(chain().successors()).extracting(Registered::block).contains(left));
+    }
+
+    @Test
+    void theTipCrossesAForkInOneStepThoughItIsPostedBlockByBlock() {
+        BlockInfo half = blocks.childOf(serveLine(3).getFirst());
+
+        post(half, Placement.HEAD);
+        post(blocks.childOf(half), Placement.HEAD);
+
+        KnownIssue.shows(() ->
+                assertThat(chain().successors()).extracting(Registered::block).doesNotContain(half));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, PostRules.EDITION})
     void noLogThrowsAndUnderTodaysRulesAFinalizedBlockStays(int ofEdition) {
@@ -250,7 +274,8 @@ class PostHistoryTest {
     }
 
     private Verdict post(BlockInfo block, Placement placement) {
-        Outcome outcome = state.apply(new Command.RegisterBlock(block, placement, 64, Long.MAX_VALUE, edition, 0, checkedSettled));
+        Outcome outcome = state.apply(
+                new Command.RegisterBlock(block, placement, 64, Long.MAX_VALUE, edition, 0, checkedSettled));
         return outcome instanceof Outcome.NotRegistered(Verdict verdict) ? verdict : Verdict.REGISTERED;
     }
 

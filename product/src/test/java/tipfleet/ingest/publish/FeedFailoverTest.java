@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import tipfleet.runtime.net.ApiException;
 
 @Timeout(20)
-class FailoverTest {
+class FeedFailoverTest {
     private static final URI FIRST = URI.create("feed:first");
     private static final URI SECOND = URI.create("feed:second");
     private static final Duration LONG = Duration.ofMinutes(1);
@@ -33,7 +33,8 @@ class FailoverTest {
             return feed;
         };
 
-        assertThat(new Failover(List.of(FIRST, SECOND), LONG).call(call, Duration.ofMillis(10))).isEqualTo(SECOND);
+        assertThat(new Failover(List.of(FIRST, SECOND), LONG).call(call, Duration.ofMillis(10)))
+                .isEqualTo(SECOND);
     }
 
     @Test
@@ -58,7 +59,8 @@ class FailoverTest {
             throw new IOException("down");
         };
 
-        assertThatThrownBy(() -> new Failover(List.of(FIRST, SECOND), Duration.ZERO).call(call, LONG)).hasMessage("down");
+        assertThatThrownBy(() -> new Failover(List.of(FIRST, SECOND), Duration.ZERO).call(call, LONG))
+                .hasMessage("down");
         assertThat(asked).containsExactly(FIRST, SECOND);
     }
 }
