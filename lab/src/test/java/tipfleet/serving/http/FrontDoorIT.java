@@ -40,6 +40,7 @@ import tipfleet.serving.api.OpenApi;
 import tipfleet.serving.api.Sample;
 import tipfleet.serving.http.Wire.Response;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.testing.ReservedPort;
 
 /** A real fleet as the outside meets it: through the gateway and the shipped balancer settings, and by the OpenAPI file. */
 class FrontDoorIT {
@@ -113,6 +114,30 @@ class FrontDoorIT {
         try (Child _ = Nginx.start(behind, fleet.settings().balancerPort(), directory)) {
             loseReplicasBehindBalancer();
             assertThat(get("/metrics").status()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    @Tag("tools")
+    void bothBalancersKeepAQuietWebSocketUntilItsFirstPing() throws Exception {
+        List<Endpoint> behind = replicas.stream().map(LocalNode::endpoint).toList();
+        try (Resources open = new Resources()) {
+            int nginx = open.add(new ReservedPort()).number();
+            open.add(Nginx.start(behind, nginx, directory));
+            open.add(Haproxy.start(fleet, directory));
+            List<Wire> sockets = new ArrayList<>();
+            for (int port : List.of(nginx, fleet.settings().balancerPort())) {
+                soon().until(() -> send(port, TIP).status() == 200);
+                sockets.add(open.add(new Wire(port)));
+                assertThat(sockets.getLast()
+                                .get("/rpc", Wire.webSocketHeaders())
+                                .status())
+                        .isEqualTo(101);
+            }
+
+            for (Wire socket : sockets) {
+                assertThat(socket.bytes(2)).containsExactly(0x89, 0);
+            }
         }
     }
 

@@ -47,6 +47,7 @@ public final class Credentials {
 
     private final String cluster;
     private final TlsChannels channels = new TlsChannels(this);
+    private final ProvedLinks provedLinks = new ProvedLinks(this);
     private volatile Content content;
 
     private Credentials(String cluster, Content content) {
@@ -147,6 +148,10 @@ public final class Credentials {
         return channels;
     }
 
+    ProvedLinks provedLinks() {
+        return provedLinks;
+    }
+
     private void watch(Path folder, List<ByteBuffer> loaded) {
         List<ByteBuffer> seen = loaded;
         String lastFailure = "";
@@ -184,6 +189,7 @@ public final class Credentials {
             content = fresh;
             LOG.info("took the new credentials in {}", folder.toAbsolutePath().normalize());
             channels.closeDistrusted(after);
+            provedLinks.retireDistrusted();
         }
     }
 

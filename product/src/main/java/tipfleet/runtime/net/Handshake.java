@@ -121,8 +121,9 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
         return id == null ? NO_FLEET : id.bits();
     }
 
-    final void succeed(ChannelHandlerContext context, long fleet, Consumer<Channel> setup) {
+    final void succeed(ChannelHandlerContext context, long fleet, String secret, Consumer<Channel> setup) {
         Channel channel = context.channel();
+        network.credentials().provedLinks().add(channel, secret);
         setup.accept(channel);
         context.pipeline().remove(this);
         if (fleet == NO_FLEET) {
@@ -188,7 +189,7 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                 refuse(context, reply(UNKNOWN_SERVICE, ours, secret));
             } else {
                 context.writeAndFlush(reply(ACCEPTED, ours, secret));
-                succeed(context, ours, setup);
+                succeed(context, ours, secret, setup);
             }
         }
 
@@ -262,7 +263,7 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
 
         private void conclude(ChannelHandlerContext context, byte verdict, boolean isCoordinator, long theirs) {
             if (verdict == ACCEPTED) {
-                succeed(context, ours, setup);
+                succeed(context, ours, secret, setup);
             } else if (verdict == UNKNOWN_SERVICE) {
                 fail(context, "it does not offer " + name);
             } else if (ours != NO_FLEET && theirs != NO_FLEET) {

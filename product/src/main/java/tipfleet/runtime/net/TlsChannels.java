@@ -27,7 +27,7 @@ import tipfleet.runtime.os.LowPriority;
 
 /** Puts TLS on a process's connections if it has certificates, and closes those whose far end it stops trusting. */
 final class TlsChannels {
-    /** Links of a retired authority close at random times within this, so that no node loses all of its links at once. */
+    /** Links of a retired authority or secret close at random times within this, so that no node loses all of its links at once. */
     static final Duration RETIREMENT = Duration.ofSeconds(20);
 
     private static final AttributeKey<Principal> PEER = AttributeKey.valueOf(TlsChannels.class, "peer");
@@ -69,11 +69,17 @@ final class TlsChannels {
         open.forEach((channel, peer) -> {
             if (now.isRevoked(peer)) {
                 channel.close();
-            } else if (!now.trustsIssuerOf(peer) && !channel.eventLoop().isShuttingDown()) {
-                long delay = ThreadLocalRandom.current().nextLong(RETIREMENT.toMillis());
-                channel.eventLoop().schedule(() -> channel.close(), delay, TimeUnit.MILLISECONDS);
+            } else if (!now.trustsIssuerOf(peer)) {
+                retire(channel);
             }
         });
+    }
+
+    static void retire(Channel channel) {
+        if (!channel.eventLoop().isShuttingDown()) {
+            long delay = ThreadLocalRandom.current().nextLong(RETIREMENT.toMillis());
+            channel.eventLoop().schedule(() -> channel.close(), delay, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void install(Channel channel, SslHandler handler, boolean required, Predicate<Principal> expected) {

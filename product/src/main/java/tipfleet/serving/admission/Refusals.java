@@ -17,7 +17,7 @@ public final class Refusals {
     public static final Refused STOPPING = of("stopping", "this replica is stopping");
     public static final Refused NOT_READY = of("not_ready", "this replica cannot answer from the tip now");
     public static final Refused AHEAD_OF_TIP =
-            new Refused("ahead_of_tip", "the tip has not reached the block that the stream would go on from; retry");
+            new Refused("ahead_of_tip", "the tip has not reached the block that was asked for; retry");
     public static final Refused NO_ROOM =
             new Refused("overloaded", "this server has too many large answers waiting for their clients; retry");
     public static final Refused GATEWAY_FULL =

@@ -45,8 +45,17 @@ public interface TipGate {
     /** The gate's decision. */
     sealed interface Admission {}
 
-    /** Leave to answer from this tip. Closing it releases one pin of the snapshot. */
-    record Admitted(Tip tip, Snapshot snapshot) implements Admission, AutoCloseable {
+    /**
+     * Leave to answer from this tip. Closing it releases one pin of the snapshot.
+     *
+     * @param highestHeight of the tips that this process has had, which is above this one's after a fork to a shorter branch.
+     *     Replicas differ in it, so only a refusal may depend on it
+     */
+    record Admitted(Tip tip, Snapshot snapshot, long highestHeight) implements Admission, AutoCloseable {
+        public Admitted(Tip tip, Snapshot snapshot) {
+            this(tip, snapshot, -1);
+        }
+
         @Override
         public void close() {
             snapshot.close();

@@ -1,6 +1,7 @@
 package tipfleet.serving.answer;
 
 import java.util.List;
+import java.util.function.Consumer;
 import tipfleet.protocol.ledger.Hash;
 
 /** What stands behind a port on one event loop: a replica's own snapshots, or a gateway's replicas. */
@@ -14,8 +15,13 @@ public interface Backend {
     /** Says that these calls, one to {@link #PREFETCHED_CALLS}, are about to be answered from that tip. */
     default void prefetch(long epoch, Hash block, List<Call> calls) {}
 
-    /** Whether a query would be answered now. */
+    /** Whether a query would be answered now, as far as is known. */
     boolean ready();
+
+    /** Finds out, which may take as long as a refusal does. It calls back once, on the loop, and perhaps at once. */
+    default void checkReady(Consumer<Boolean> callback) {
+        callback.accept(ready());
+    }
 
     /** Whether the ledger has left the tip's chain by a fork that the fleet cannot follow. */
     default boolean ledgerLost() {

@@ -54,6 +54,7 @@ final class OffloadedCall extends ReadMeter {
     private volatile @Nullable Turn turn;
     private volatile boolean decided;
     private final AtomicLong readBytes = new AtomicLong();
+    private final HistoryWait historyWait = new HistoryWait();
     private boolean hung;
 
     OffloadedCall(
@@ -108,11 +109,13 @@ final class OffloadedCall extends ReadMeter {
             throw new CancellationException();
         }
         if (isCostly(Objects.requireNonNull(turn).workers())) {
+            historyWait.requireInTime(System.nanoTime());
             long delayNanos = source.costlyPace.delayNanos(bytes, System.nanoTime());
             // A shorter debt is left for a later read, which saves thousands of sleeps.
             if (delayNanos > LEAST_SLEEP_NANOS) {
                 LockSupport.parkNanos(delayNanos);
             }
+            historyWait.movedOn(bytes);
         } else if (readBytes.addAndGet(bytes) > CostlyCallException.CHEAP_BYTES) {
             throw new CostlyCallException();
         }
@@ -128,7 +131,7 @@ final class OffloadedCall extends ReadMeter {
         try {
             charged((long) RPC_BODY_WEIGHT * call.body().length());
             CallOutcome outcome = mayWait
-                    ? SlowReads.allow(running.deadlineNanos(), () -> measure(this::read))
+                    ? SlowReads.allow(() -> waitDeadlineNanos(running), () -> measure(this::read))
                     : source.disk.watch(() -> measure(this::read));
             end(outcome.answer(), () -> recipient.answered(outcome.tip(), outcome.answer()));
         } catch (NotCoveredException _) {
@@ -140,6 +143,12 @@ final class OffloadedCall extends ReadMeter {
         } catch (RuntimeException e) {
             refuse(source.failed(e));
         }
+    }
+
+    private long waitDeadlineNanos(Turn running) {
+        return isCostly(running.workers())
+                ? Math.min(running.deadlineNanos(), historyWait.deadlineNanos(System.nanoTime()))
+                : running.deadlineNanos();
     }
 
     private CallOutcome read() {

@@ -60,6 +60,19 @@ public final class SnapshotBackend implements Backend {
         return gate.ready() && !source.isHung();
     }
 
+    /** An idle replica does not poll, and its lease says only that it reaches the leader. So the check proves the tip. */
+    @Override
+    public void checkReady(Consumer<Boolean> callback) {
+        if (!ready()) {
+            callback.accept(false);
+            return;
+        }
+        gate.admit(admission -> {
+            unpin(admission);
+            Loops.offer(loop, () -> callback.accept(admission instanceof Admitted));
+        });
+    }
+
     @Override
     public void answer(Call call, Recipient recipient) {
         if (unasked.isEmpty()) {

@@ -71,10 +71,17 @@ final class HedgedCall implements ProofQueue.Waiter {
     private @Nullable Refused lastRefusal;
     private boolean ended;
 
+    /** Whether any replica has found it costly. */
+    private boolean costly;
+
+    /** Its arrival, or if it is costly, when a replica was last working on it. */
+    private long patientSinceNanos;
+
     HedgedCall(Call call, Recipient recipient, Forwarder forwarder) {
         this.call = call;
         this.recipient = recipient;
         arrivedNanos = recipient.waitingSinceNanos();
+        patientSinceNanos = arrivedNanos;
         this.forwarder = forwarder;
     }
 
@@ -122,13 +129,29 @@ final class HedgedCall implements ProofQueue.Waiter {
         }
         if (!recipient.isWaiting()) {
             end();
-        } else if (nowNanos - arrivedNanos > DEADLINE_NANOS
-                && (!isCostly() || nowNanos - arrivedNanos > COSTLY_DEADLINE_NANOS)) {
+        } else if (nowNanos - arrivedNanos > (costly ? COSTLY_DEADLINE_NANOS : DEADLINE_NANOS)) {
             refuse(noAnswer());
         } else if (!hasHope(nowNanos)) {
             retry(nowNanos, mayRepeat);
-        } else if (attempts.getLast().isLate(nowNanos)) {
-            hedge(nowNanos);
+        } else {
+            if (costly) {
+                patientSinceNanos = nowNanos;
+                cancelRepeatedWork(nowNanos);
+            }
+            if (attempts.getLast().isLate(nowNanos)) {
+                hedge(nowNanos);
+            }
+        }
+    }
+
+    /** A replica that stood still and has gone on is further with a costly call than one that was asked meanwhile. */
+    private void cancelRepeatedWork(long nowNanos) {
+        boolean working = false;
+        for (Attempt attempt : attempts) {
+            if (working) {
+                attempt.cancel();
+            }
+            working |= attempt.turnedCostly && !attempt.over && attempt.link.silenceNanos(nowNanos) == 0;
         }
     }
 
@@ -144,8 +167,12 @@ final class HedgedCall implements ProofQueue.Waiter {
                 rename(newest);
             }
         }
-        if (attempts.size() >= MAX_ATTEMPTS || (mayRepeat && isOutOfPatience(nowNanos))) {
+        boolean spent = attempts.stream().filter(attempt -> !attempt.cancelled).count() >= MAX_ATTEMPTS;
+        if ((spent && !(costly && isRunning())) || (mayRepeat && isOutOfPatience(nowNanos))) {
             refuse(noAnswer());
+            return;
+        }
+        if (spent) {
             return;
         }
         boolean extra = lacksTime();
@@ -182,7 +209,9 @@ final class HedgedCall implements ProofQueue.Waiter {
                 return;
             }
         }
-        if (attempts.size() > MAX_HEDGES || isOutOfPatience(nowNanos) || !forwarder.hedging.hasCredit()) {
+        if (attempts.size() > MAX_HEDGES
+                || nowNanos - arrivedNanos >= PATIENCE_NANOS
+                || !forwarder.hedging.hasCredit()) {
             return;
         }
         ReplicaLink link = choose(nowNanos, false, other -> !hasAsked(other));
@@ -209,7 +238,8 @@ final class HedgedCall implements ProofQueue.Waiter {
     }
 
     private boolean isOutOfPatience(long nowNanos) {
-        return Math.max(nowNanos - arrivedNanos, nowNanos - forwarder.replicas.lastServingNanos()) >= PATIENCE_NANOS;
+        return Math.max(nowNanos - patientSinceNanos, nowNanos - forwarder.replicas.lastServingNanos())
+                >= PATIENCE_NANOS;
     }
 
     private boolean hasHope(long nowNanos) {
@@ -219,10 +249,6 @@ final class HedgedCall implements ProofQueue.Waiter {
             }
         }
         return false;
-    }
-
-    private boolean isCostly() {
-        return attempts.stream().anyMatch(attempt -> attempt.costly && !attempt.over);
     }
 
     private boolean isRunning() {
@@ -292,8 +318,9 @@ final class HedgedCall implements ProofQueue.Waiter {
         final long lateAtNanos;
         private final ReplicaLink link;
         private int id;
-        private boolean costly;
+        private boolean turnedCostly;
         private boolean over;
+        private boolean cancelled;
         private boolean countedLate;
 
         Attempt(ReplicaLink link, long sentNanos) {
@@ -322,7 +349,7 @@ final class HedgedCall implements ProofQueue.Waiter {
                 return false;
             }
             if (costly || call.isRpc()) {
-                return silenceNanos < delayNanos + PING_NANOS;
+                return silenceNanos < delayNanos + PING_NANOS && (costly || nowNanos - sentNanos < LONG_WORK_NANOS);
             }
             return link.hasPassed(id) && silenceNanos < delayNanos && nowNanos - sentNanos < LONG_WORK_NANOS;
         }
@@ -337,9 +364,16 @@ final class HedgedCall implements ProofQueue.Waiter {
 
         @Override
         public void turnedCostly() {
+            // Said a second time, it means that the answer is arriving. Until then, work that has been done elsewhere
+            // is kept.
+            for (Attempt other : attempts) {
+                if (!other.equals(this) && (turnedCostly || !other.turnedCostly)) {
+                    other.cancel();
+                }
+            }
+            turnedCostly = true;
             costly = true;
             countAsLate(false);
-            attempts.stream().filter(other -> !other.equals(this)).forEach(Attempt::cancel);
         }
 
         @Override
@@ -362,8 +396,14 @@ final class HedgedCall implements ProofQueue.Waiter {
                 return;
             }
             finish();
+            boolean firstLackOfHistory = !lacksTime() && refused.code().equals(Refusals.NO_HISTORY.code());
             lastRefusal = refused;
             long nowNanos = System.nanoTime();
+            if (costly) {
+                // One replica may be cut off from the archive. If a second lacks time too, the fleet does, and must say
+                // so soon.
+                patientSinceNanos = !lacksTime() || firstLackOfHistory ? nowNanos : arrivedNanos;
+            }
             if (refused.equals(Refusals.GATEWAY_FULL)) {
                 refuse(refused);
                 return;
@@ -371,7 +411,7 @@ final class HedgedCall implements ProofQueue.Waiter {
             if (lacksTime() && !costly && !call.isRpc()) {
                 link.rest(nowNanos);
             }
-            if (nowNanos - arrivedNanos >= PATIENCE_NANOS && !hasHope(nowNanos)) {
+            if (nowNanos - patientSinceNanos >= PATIENCE_NANOS && !hasHope(nowNanos)) {
                 refuse(noAnswer());
             } else {
                 advance(nowNanos, false);
@@ -391,6 +431,7 @@ final class HedgedCall implements ProofQueue.Waiter {
         private void cancel() {
             if (!over) {
                 finish();
+                cancelled = true;
                 link.cancel(id);
             }
         }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.Transport;
 import tipfleet.serving.admission.ConnectionParking;
@@ -125,22 +126,21 @@ final class Dispatcher {
     void respond(PendingRequest pending, Route.Ungated route, boolean surplus) {
         switch (route) {
             case Route.Metrics _ -> scrape(pending);
-            case Route.Ready _ -> {
-                Refused unready = whyUnready(surplus);
-                pending.respond(0, out -> responses.readiness(out, pending, unready));
-            }
+            case Route.Ready _ -> checkReady(pending, surplus);
             default -> pending.respond(0, out -> responses.fixed(out, pending, route));
         }
     }
 
-    private @Nullable Refused whyUnready(boolean surplus) {
+    private void checkReady(PendingRequest pending, boolean surplus) {
+        Consumer<@Nullable Refused> tell =
+                unready -> pending.respond(0, out -> responses.readiness(out, pending, unready));
         if (port.draining) {
-            return Refusals.STOPPING;
+            tell.accept(Refusals.STOPPING);
+        } else if (surplus || port.metrics.connections.get() >= port.limits.connections()) {
+            tell.accept(Refusals.CONNECTIONS);
+        } else {
+            backend.checkReady(ready -> tell.accept(ready ? null : Refusals.NOT_READY));
         }
-        if (surplus || port.metrics.connections.get() >= port.limits.connections()) {
-            return Refusals.CONNECTIONS;
-        }
-        return backend.ready() ? null : Refusals.NOT_READY;
     }
 
     private void scrape(PendingRequest pending) {

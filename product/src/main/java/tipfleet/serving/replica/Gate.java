@@ -14,6 +14,9 @@ import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.replica.ServingState;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.TipGate;
+import tipfleet.serving.admission.TipGate.Admission;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.DamagedDataException;
 import tipfleet.storage.store.Snapshot;
@@ -44,6 +47,7 @@ final class Gate implements TipGate {
     private final Confirmer confirmer;
 
     private volatile View view = new View(ServingState.AT_START, List.of());
+    private long highestHeight = -1;
 
     Gate(BlockStore store, Confirmer confirmer) {
         this.store = store;
@@ -108,8 +112,9 @@ final class Gate implements TipGate {
     }
 
     private @Nullable Admitted pin(Tip tip) {
+        highestHeight = Math.max(highestHeight, tip.block().height());
         Snapshot snapshot = store.pin(tip.block().hash());
-        return snapshot == null ? null : new Admitted(tip, snapshot);
+        return snapshot == null ? null : new Admitted(tip, snapshot, highestHeight);
     }
 
     private Admission admission(Confirmation decision) {

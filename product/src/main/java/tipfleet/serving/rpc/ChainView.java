@@ -81,6 +81,11 @@ final class ChainView {
         return resumed != null ? resumed : snapshot.header();
     }
 
+    /** Whether a tip has had that height, though a fork may have made the chain shorter since. */
+    boolean hasReached(long height) {
+        return height <= at.highestHeight();
+    }
+
     /** Null for a height past the tip, or a hash that is not on its chain. */
     @Nullable
     BlockHeader block(BlockRef ref) {

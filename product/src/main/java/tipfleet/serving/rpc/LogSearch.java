@@ -7,6 +7,8 @@ import static tipfleet.serving.rpc.RpcException.Code.TOO_LARGE;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.serving.admission.RefusalException;
+import tipfleet.serving.admission.Refusals;
 import tipfleet.storage.store.StoredTransaction;
 
 /** One call of {@code eth_getLogs}. */
@@ -54,6 +56,11 @@ final class LogSearch {
 
     private void searchRange(long from, long to) {
         if (Math.max(from, to) > chain.tip().height()) {
+            if (from <= to && chain.hasReached(to)) {
+                // The client may have been told that height a moment ago, and ethers' poller would not survive an
+                // error.
+                throw new RefusalException(Refusals.AHEAD_OF_TIP);
+            }
             throw new RpcException(INVALID_PARAMS, "block range extends beyond current head block");
         }
         if (from > to) {

@@ -44,7 +44,6 @@ final class SplitRequest {
     private static final int MAX_NODE_BYTES = 2 * UpstreamNode.MAX_REPLY_BYTES;
     private static final int INVALID_PARAMS = -32602;
     private static final int NOT_FOUND = -32001;
-    private static final int TOO_LARGE = -32003;
     private static final int REFUSED = -32005;
     private static final String LATEST = "eth_blockNumber";
 
@@ -256,7 +255,7 @@ final class SplitRequest {
                 memory.forget(done.keptBytes());
                 out.writeBytes(render(
                         done.step().entry().id(),
-                        CallOutcome.error(TOO_LARGE, "the batch's results are too large", true)));
+                        CallOutcome.error(UpstreamNode.TOO_LARGE, "the batch's results are too large", true)));
             }
         }
 

@@ -29,7 +29,7 @@ final class UpstreamNode implements AutoCloseable {
     private static final int MAX_CALLS_AT_ONCE = 64;
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int LIMIT_EXCEEDED = -32005;
-    private static final int TOO_LARGE = -32003;
+    static final int TOO_LARGE = -32003;
 
     /** Another program may come to answer at the same URL. */
     private static final Duration NAME_LASTS = Duration.ofSeconds(10);

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.os.ReadMeter;
@@ -40,7 +41,7 @@ public final class OverlappedReads {
                 try {
                     results.add(SlowReads.forbid(capped).orElse(null));
                 } catch (NotCoveredException _) {
-                    long deadlineNanos = SlowReads.deadlineNanos();
+                    LongSupplier deadlineNanos = SlowReads.deadline();
                     waiting.put(results.size(), Parallel.start(capped, each -> SlowReads.allow(deadlineNanos, each)));
                     results.add(null);
                 }

@@ -3,13 +3,17 @@ package tipfleet.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -182,6 +186,26 @@ class NetworkTest {
         dial(elsewhere, listen(elsewhere, 0).endpoint());
 
         assertThat(echoed.poll(2, TimeUnit.SECONDS)).isNull();
+    }
+
+    @Test
+    void aLinkWithoutTlsEndsOnceTheSecretThatItProvedIsRetired() throws Exception {
+        Path ours = certifiedFolder("ours", new CredentialHolder("node", CredentialRole.ANY, "127.0.0.1"));
+        BlockingQueue<Channel> links = new LinkedBlockingQueue<>();
+        Listener server =
+                open.add(Network.loopback(Credentials.load(ours)).listenInTheClear(loops, 0, "clear/1", links::add));
+        for (int i = 0; i < 20; i++) {
+            open.add(Network.loopback(plain).dialInTheClear(loops, server.endpoint(), "clear/1", _ -> {}));
+        }
+        CompletableFuture<Void> anyEnded = new CompletableFuture<>();
+        for (int i = 0; i < 20; i++) {
+            links.poll(30, TimeUnit.SECONDS).closeFuture().addListener(_ -> anyEnded.complete(null));
+        }
+
+        Files.writeString(ours.resolve(CredentialFiles.SECRET), Credentials.randomHex(32));
+
+        // Each ends at a random time within 20 s, so waiting for the first of many keeps the test short.
+        assertThat(anyEnded).succeedsWithin(Duration.ofSeconds(30));
     }
 
     private Credentials issued(String cluster, CredentialRole role, String host) throws Exception {

@@ -14,6 +14,9 @@ import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.serving.admission.TipGate.Admission;
+import tipfleet.serving.admission.TipGate.Admitted;
+import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.ListSnapshot;
 import tipfleet.storage.store.DamagedDataException;
 
@@ -47,8 +50,12 @@ public final class ManualGate implements TipGate {
         ListSnapshot snapshot = new ListSnapshot(List.of(chain), stored);
         Stream.of(chain).forEach(block -> stored.put(block.hash(), block));
         snapshots.add(snapshot);
+        long highest = snapshots.stream()
+                .mapToLong(each -> each.header().height())
+                .max()
+                .orElseThrow();
         BlockInfo block = new BlockInfo(snapshot.header(), 0, snapshot.header().hash());
-        current = new Admitted(new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot);
+        current = new Admitted(new Tip(snapshots.size(), block, chain[0].height(), marks), snapshot, highest);
         return snapshot;
     }
 

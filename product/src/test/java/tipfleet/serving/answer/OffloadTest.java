@@ -7,9 +7,11 @@ import static tipfleet.serving.http.TestServer.eventually;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -24,6 +26,7 @@ import tipfleet.serving.http.Wire;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.history.SlowReads;
+import tipfleet.testing.KnownIssue;
 
 /** Queries that cannot be answered on the event loop, and the cheap ones beside them. */
 class OffloadTest {
@@ -194,5 +197,50 @@ class OffloadTest {
         eventually().until(() -> replica.get("/health/ready").status() == 503);
         freeReads();
         eventually().until(() -> replica.get("/health/ready").status() == 200);
+    }
+
+    @Test
+    void aCostlyCallGivesEachWaitForHistoryASecondAndNotItsWholeTime() throws IOException {
+        List<Duration> allowed = new CopyOnWriteArrayList<>();
+        replica.snapshot.duringRead = () -> {
+            ReadMeter.charge(300 << 10);
+            // As a read does that waits in vain for one source, and then tries the next.
+            for (int source = 0; source < 2; source++) {
+                allowed.add(SlowReads.timeLeft());
+                LockSupport.parkNanos(allowed.getLast().plusMillis(10).toNanos());
+                ReadMeter.charge(1);
+            }
+        };
+
+        assertThat(replica.get("/v1/blocks/8").at("/error/code")).isEqualTo("history_unavailable");
+        assertThat(allowed).singleElement().matches(time -> time.toMillis() < 1000);
+    }
+
+    @Test
+    void aCostlyCallWhoseReadsOfHistoryGoOnIsAnswered() throws IOException {
+        replica.snapshot.duringRead = () -> {
+            for (int read = 0; read < 15; read++) {
+                ReadMeter.charge(300 << 10);
+                SlowReads.timeLeft();
+                LockSupport.parkNanos(100_000_000);
+            }
+        };
+
+        assertThat(replica.get("/v1/blocks/8").status()).isEqualTo(200);
+    }
+
+    @Test
+    void oneClientsCostlyCallsLeaveATurnForAnothers() throws IOException {
+        replica.snapshot.duringRead = () -> {
+            ReadMeter.charge(16 << 20);
+            disk.acquireUninterruptibly();
+        };
+        replica.connect().send(BLOCK.repeat(2));
+        eventually().until(() -> disk.getQueueLength() == 2);
+        replica.snapshot.duringRead = () -> ReadMeter.charge(300 << 10);
+
+        int status = replica.connect("127.0.0.2").send(BLOCK).read().status();
+
+        KnownIssue.shows(() -> assertThat(status).isEqualTo(200));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.http.TestServer.eventually;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.net.Credentials;
@@ -428,6 +430,59 @@ class GatewayTest {
 
             assertThat(asker.readAll()).extracting(Wire.Response::status).containsExactly(200);
             stopping.join();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stalls", "dies", "lacks history"})
+    void costlyCallGoesToAnotherReplicaHoweverLongItHasRun(String fault) throws Exception {
+        onlyFirst();
+        first.mood = Mood.WORKING;
+        try (Wire client = new Wire(front.port()).send(CALL)) {
+            eventually().until(first::isKeepingACall);
+            first.callKeptCostly();
+            front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
+            front.awaitReady(2);
+            Thread.sleep(Duration.ofNanos(HedgedCall.DEADLINE_NANOS));
+
+            switch (fault) {
+                case "stalls" -> first.pause();
+                case "dies" -> first.close();
+                default -> first.refuseKept(Refusals.NO_HISTORY);
+            }
+
+            assertThat(client.read().body()).isEqualTo("second 1 /rpc" + BODY);
+        }
+    }
+
+    @Test
+    void costlyCallStaysWithAReplicaThatStoodStillAndWentOn() throws Exception {
+        onlyFirst();
+        first.mood = Mood.WORKING;
+        second.mood = Mood.WORKING;
+        try (Wire client = new Wire(front.port()).send(CALL)) {
+            eventually().until(first::isKeepingACall);
+            first.callKeptCostly();
+            front.gateway.setReplicas(List.of(first.endpoint(), second.endpoint()));
+            front.awaitReady(2);
+            first.pause();
+            eventually().until(second::isKeepingACall);
+            second.callKeptCostly();
+
+            first.resume();
+
+            eventually().until(() -> !second.isKeepingACall());
+            first.answerKept();
+            assertThat(client.read().body()).isEqualTo("first 1 /rpc" + BODY);
+        }
+    }
+
+    @Test
+    void callThatALiveReplicaKeepsWithoutFindingItCostlyIsAskedOfAnother() throws IOException {
+        first.mood = Mood.WORKING;
+
+        while (first.calls.get() < 2) {
+            assertThat(front.send(CALL).body()).isEqualTo("second 1 /rpc" + BODY);
         }
     }
 

@@ -127,7 +127,11 @@ final class ScriptedReplica implements AutoCloseable {
     }
 
     void callKeptCostly() {
-        loop.execute(() -> kept.forEach(call -> call.recipient().turnedCostly()));
+        loop.submit(() -> kept.forEach(call -> call.recipient().turnedCostly())).syncUninterruptibly();
+    }
+
+    void refuseKept(Refused why) {
+        loop.execute(() -> kept.forEach(call -> call.recipient().refused(why)));
     }
 
     void answerKept() {

@@ -177,4 +177,14 @@ class AdmissionTest {
         assertThat(responses.getLast().headers()).containsEntry("Connection", "close");
         stop.join();
     }
+
+    @Test
+    void aReplicaThatHasItsLeaseButCannotProveTheTipIsNotReady() throws Exception {
+        replica.gate.mode = Mode.HOLD;
+        Wire check = replica.connect().send(Wire.request("GET", "/health/ready"));
+
+        replica.gate.nextCall().accept(ManualGate.CUT_OFF);
+
+        assertThat(check.read().status()).isEqualTo(503);
+    }
 }

@@ -54,6 +54,15 @@ public final class Wire implements AutoCloseable {
         return text + "\r\n";
     }
 
+    public static String[] webSocketHeaders() {
+        return new String[] {
+            "Upgrade: websocket",
+            "Connection: Upgrade",
+            "Sec-WebSocket-Version: 13",
+            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA=="
+        };
+    }
+
     public static String post(String target, String body) {
         return request("POST", target, "Content-Type: application/json", "Content-Length: " + body.length()) + body;
     }

@@ -18,6 +18,7 @@ import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.replica.Confirmation;
+import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.replica.ServingState;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.serving.admission.TipGate.Admission;
@@ -25,6 +26,7 @@ import tipfleet.serving.admission.TipGate.Admitted;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.store.BlockStore;
 import tipfleet.storage.store.Stores;
+import tipfleet.testing.KnownIssue;
 
 class GateTest implements Gate.Confirmer {
     private final RandomBlocks blocks = new RandomBlocks(1, 8, 100);
@@ -90,6 +92,29 @@ class GateTest implements Gate.Confirmer {
         serve(Timing.NEVER, outgoing);
 
         assertThat(gate.tryAdmit(outgoing.epoch(), chosen.block().hash())).isNull();
+    }
+
+    @Test
+    void aTipBelowAnEarlierOneKnowsHowHighTheChainWas() {
+        serve(Timing.NEVER, chosen);
+        Tip lower = new Tip(3, outgoing.block(), 9);
+        serve(Timing.NEVER, lower);
+
+        admissions.add(named(lower));
+
+        assertThat(((Admitted) admissions.getFirst()).highestHeight()).isEqualTo(12);
+    }
+
+    @Test
+    void aReplicaThatHasJustBeenCutOffRefusesItsGateways() {
+        serve(MonotonicClock.nanos() + Timing.LEASE, outgoing);
+        polled = Refusal.CUT_OFF;
+        gate.admit(admissions::add);
+        assertThat(admissions).extracting("code").containsExactly("coordinator_unreachable");
+
+        admissions.add(named(outgoing));
+
+        KnownIssue.mayShow(() -> assertThat(admissions.getLast()).isNull());
     }
 
     private Admitted named(Tip tip) {

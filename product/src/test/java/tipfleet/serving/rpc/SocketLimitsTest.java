@@ -39,12 +39,6 @@ class SocketLimitsTest {
     private static final String CALL = RpcFixture.request("eth_blockNumber", "").replace('\'', '"');
     private static final String SUBSCRIBE =
             RpcFixture.request("eth_subscribe", "'newHeads'").replace('\'', '"');
-    private static final String[] UPGRADE = {
-        "Upgrade: websocket",
-        "Connection: Upgrade",
-        "Sec-WebSocket-Version: 13",
-        "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA=="
-    };
 
     @AutoClose
     private final TestServer replica = new TestServer();
@@ -143,7 +137,7 @@ class SocketLimitsTest {
     private EmbeddedChannel embedded(WebSocketUpgrade port) {
         EmbeddedChannel socket = new EmbeddedChannel();
         HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/rpc");
-        for (String header : UPGRADE) {
+        for (String header : Wire.webSocketHeaders()) {
             request.headers().add(header.substring(0, header.indexOf(':')), header.substring(header.indexOf(' ') + 1));
         }
         port.take(socket, request, new Backend() {
@@ -168,7 +162,7 @@ class SocketLimitsTest {
 
     private Wire open(String from) throws IOException {
         Wire wire = replica.connect(from);
-        assertThat(wire.get("/rpc", UPGRADE).status()).isEqualTo(101);
+        assertThat(wire.get("/rpc", Wire.webSocketHeaders()).status()).isEqualTo(101);
         return wire;
     }
 

@@ -188,6 +188,21 @@ class WebSocketTest {
         assertThat(notifications(1, id, "hash")).containsExactly("" + B9.hash());
     }
 
+    @Test
+    void logsOfAHeightThatAShorterForkTookAwayAreRefusedAndThoseOfAHigherOneAreAnError() throws Exception {
+        moveTo(A7, A8, A9, A10);
+        moveTo(A7, A8, B9);
+
+        assertThat(call("eth_getLogs", "{'fromBlock':'0xa','toBlock':'0xa'}")
+                        .at("/error/code")
+                        .intValue())
+                .isEqualTo(-32005);
+        assertThat(call("eth_getLogs", "{'fromBlock':'0xa','toBlock':'0xb'}")
+                        .at("/error/code")
+                        .intValue())
+                .isEqualTo(-32602);
+    }
+
     private JsonNode call(String method, String params) throws InterruptedException {
         socket.sendText(RpcFixture.request(method, params).replace('\'', '"'), true)
                 .join();

@@ -27,6 +27,7 @@ import tipfleet.serving.api.BlockName;
 import tipfleet.serving.rpc.Request;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -121,6 +122,15 @@ class SplitRequestTest {
         };
 
         assertThat(answer(1, "eth_call", "{}").at("/0/result")).isEqualTo(RESULT);
+    }
+
+    @Test
+    void aSendWhoseReplyIsLostHasAKnownFate() throws InterruptedException {
+        server.status = () -> 502;
+
+        JsonNode reply = answer(1, UpstreamMethods.SEND, "'0x00'").get(0);
+
+        KnownIssue.shows(() -> assertThat(reply.toString()).doesNotContain("may or may not"));
     }
 
     private JsonNode after(long millis, JsonNode result) {

@@ -1,0 +1,15 @@
+# While the archive hung, a costly call waited 10 s for its refusal
+
+Found by a model that checked a record of requests against the promises. The manual admitted it. Each such call also held one of the
+two threads for costly calls.
+
+**Cause.** Every read of the archive inherited the call's deadline.
+
+**Fix.** Each wait has 0.85 s, and more for a large read (`HistoryWait`). A reader that gives up on one source and tries another is
+stopped, or two waits would pass 2 s. Refusing from the event loop alone was rejected, since the thread would stay blocked.
+
+**Cost.** An archive that takes over 0.85 s for one small read now fails a costly call, as one that takes 1.25 s fails any other. A
+read of 16 MB is refused only after about 1.9 s, and a gateway asks a second replica first.
+
+**Tests.** In `OffloadTest`, `aCostlyCallGivesEachWaitForHistoryASecondAndNotItsWholeTime` and
+`aCostlyCallWhoseReadsOfHistoryGoOnIsAnswered`.
