@@ -25,6 +25,9 @@ final class Settler {
     /** The indexes of this much take about 500 MB. A longer window is sealed in part before it is served from. */
     private static final long LARGEST_INDEXED_BYTES = 16_000_000_000L;
 
+    /** A step also takes time in proportion to the whole window, so it loads thousands of small blocks. */
+    private static final long RECOVERED_BYTES_AT_ONCE = 32 << 20;
+
     private final SettledLog log;
     private final SealedFile sealed;
     private final BlockFiles files;
@@ -82,22 +85,22 @@ final class Settler {
         return logging.stream().anyMatch(entry -> entry.block().equals(block));
     }
 
-    /** Loads one index that the window lacks. Returns false if none is left, or none can be loaded yet. */
+    /** Loads some indexes that the window lacks, newest first. Returns false if none is left, or none can be loaded yet. */
     boolean recover() throws IOException {
         List<BlockInfo> left = keeper.window().unindexed();
-        BlockInfo next = left.stream()
-                .filter(block -> !files.isDamaged(block.hash()))
-                .findFirst()
-                .orElse(null);
-        if (next == null || left.stream().mapToLong(BlockInfo::sizeBytes).sum() > LARGEST_INDEXED_BYTES) {
+        if (left.stream().mapToLong(BlockInfo::sizeBytes).sum() > LARGEST_INDEXED_BYTES) {
             return false;
         }
-        try {
-            keeper.index(next);
-        } catch (DamagedFileException | NoSuchFileException e) {
-            files.noteFailure(next, e);
+        List<BlockInfo> batch = new ArrayList<>();
+        long bytes = 0;
+        for (BlockInfo block : left.reversed()) {
+            if (bytes < RECOVERED_BYTES_AT_ONCE && !files.isDamaged(block.hash())) {
+                batch.add(block);
+                bytes += DiskBudget.onDisk(block.sizeBytes());
+            }
         }
-        return true;
+        keeper.index(batch);
+        return !batch.isEmpty();
     }
 
     /** Takes a newer catalog. If that is beyond the log, the store skips ahead to it, and gives up its settled blocks. */

@@ -50,8 +50,13 @@ record Window(
         return new Window(origin, catalog, settled, indexed, fewer);
     }
 
-    Window withIndexed(IndexedBlock block) {
-        return new Window(origin, catalog, settled, plus(indexed, block), unsettled);
+    /** It leaves out any that have been sealed meanwhile. */
+    Window withIndexed(List<IndexedBlock> blocks) {
+        Map<Hash, IndexedBlock> more = new HashMap<>(indexed);
+        blocks.stream()
+                .filter(block -> block.info().height() > catalog.topHeight())
+                .forEach(block -> more.put(block.info().hash(), block));
+        return new Window(origin, catalog, settled, more, unsettled);
     }
 
     Window withSettled(List<Settled> entries) {

@@ -1,5 +1,10 @@
 package tipfleet.storage.store;
 
+import java.util.ArrayList;
+import tipfleet.storage.blockfile.DamagedFileException;
+import java.nio.file.NoSuchFileException;
+import tipfleet.runtime.os.Resources;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -166,10 +171,23 @@ final class WindowKeeper implements AutoCloseable {
         });
     }
 
-    /** Loads the index of a settled block. */
-    void index(BlockInfo block) throws IOException {
-        try (IndexedBlock indexed = files.index(block)) {
-            change(now -> block.height() > now.catalog().topHeight() ? now.withIndexed(indexed) : now);
+    /** Loads the indexes of settled blocks. Those whose files are damaged or missing are listed as such. */
+    void index(List<BlockInfo> blocks) throws IOException {
+        try (Resources open = new Resources()) {
+            List<IndexedBlock> loaded = new ArrayList<>();
+            try {
+                for (BlockInfo block : blocks) {
+                    try {
+                        loaded.add(open.add(files.index(block)));
+                    } catch (DamagedFileException | NoSuchFileException e) {
+                        files.noteFailure(block, e);
+                    }
+                }
+            } finally {
+                if (!loaded.isEmpty()) {
+                    change(now -> now.withIndexed(loaded));
+                }
+            }
         }
     }
 

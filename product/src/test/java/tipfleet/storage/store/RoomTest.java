@@ -1,5 +1,7 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.history.PeerSearch;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -105,6 +107,22 @@ class RoomTest {
             }
 
             KnownIssue.shows(() -> assertThat(store.settledCount()).isEqualTo(100));
+        }
+    }
+
+    @Test
+    void aLongWindowOfSmallBlocksIsLoadedInOneStep() throws IOException {
+        Path folder = new CrashableDisk(data).root();
+        Block block = names.block(0, Stores.ORIGIN, 1);
+        try (BlockStore store = Stores.open(folder, Stores.TINY, archive, () -> {})) {
+            for (int i = 0; i < 300; i++, block = names.child(block, 1)) {
+                Stores.addAndSettle(store, block, false);
+            }
+        }
+
+        try (BlockStore store = BlockStore.open(folder, Stores.TINY, archive, PeerSearch.NONE, () -> {})) {
+            assertThat(store.recover()).isTrue();
+            assertThat(Stores.holds(store, block.parent())).isTrue();
         }
     }
 
