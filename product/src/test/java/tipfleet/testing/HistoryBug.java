@@ -11,7 +11,7 @@ public enum HistoryBug {
                     "return new Findings(found, shards",
                     "return new Findings(found, (shards == null ? 0 : local.search(search, shards, found)) >= -1 ? -1 : shards")),
     BLOCKS_ARE_DELETED_BEFORE_THE_ARCHIVE_HAS_THEM(
-            new Edit("storage.store.BlockUploader", "archive.replace(block, folder.block(block.hash()), TIMEOUT);", "")),
+            new Edit("storage.store.BlockUploader", "archive.replace(block,", "if (false) archive.replace(block,")),
     RUNS_ARE_SEALED_BEFORE_THE_ARCHIVE_HAS_THEM(
             new Edit("storage.history.SealingJob", "if (missing.isEmpty())", "if (true)")),
     A_TIME_OUT_IS_READ_AS_NOT_FOUND(new Edit(

@@ -112,7 +112,7 @@ final class StoreBenchmark implements Callable<Integer> {
         HistoryTiming impatient = new HistoryTiming(
                 () -> System.nanoTime() + skippedNanos, usual.timing().patience(), Duration.ofDays(1000), false);
         StoreSettings settings = new StoreSettings(
-                Units.bytes(diskBudget), 0, usual.openFiles(), usual.mappedHeights(), usual.policy(), impatient);
+                Units.bytes(diskBudget), 0, usual.openFiles(), usual.offHeapIndexes(), usual.policy(), impatient);
         BlockStore store = Stores.open(directory, settings, Archives.over(archive), () -> {});
         store.begin(ORIGIN);
         Owners owners = Owners.of(

@@ -58,10 +58,7 @@ class ChaosIT {
         assertThat(chaos.out()).startsWith(again.out());
     }
 
-    /**
-     * With no new blocks, only the replica's own word can take it out. The young generation is made large, since a collection
-     * would wait for the thread that is in the page fault, and the whole replica would then act as a paused one.
-     */
+    /** With no new blocks, only the replica's own word can take it out. */
     @Test
     void aReplicaWhoseDiskHangsRefusesPromptlyAndStopsBeingAHolder() throws Exception {
         Path script = Files.writeString(directory.resolve("script.txt"), """
@@ -71,7 +68,6 @@ class ChaosIT {
         Path run = directory.resolve("run");
         ProcessBuilder command =
                 Launcher.command("chaos", "--dir", run, "--script", script, "--replicas", 3, "--rate", 300);
-        command.environment().put("_JAVA_OPTIONS", "-Xms700m -Xmn600m -Xmx1g");
 
         Launcher.Result chaos = Launcher.run(command);
 

@@ -38,7 +38,7 @@ class MigrationTest {
         Path data = folder.resolve("fleet/replica-0");
         Archive archive = Archives.inMemory();
         RunPolicy policy = new RunPolicy(16, 0, 2, 64 << 10, 7, 3);
-        StoreSettings overfull = new StoreSettings(6_000_000, 0, 8, 0, policy, Stores.TINY.timing());
+        StoreSettings overfull = new StoreSettings(6_000_000, 0, 8, false, policy, Stores.TINY.timing());
 
         try (BlockStore store = Stores.open(data, overfull, archive, () -> {})) {
             assertThat(data.resolve("store/base")).doesNotExist();

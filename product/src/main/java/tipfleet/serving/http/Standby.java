@@ -21,7 +21,7 @@ import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.Recipient;
 
 /**
- * Stands in for a query port while one of its event loops is stuck, as in a page fault on a hung disk, where it can keep no
+ * Stands in for a query port while one of its event loops is stuck, as in a read from a hung disk, where it can keep no
  * deadline. It breaks the port's connections, takes the new ones on a loop that never reads the disk, and refuses their
  * queries (P3). Requests pay nothing for it. That loop owns it.
  */

@@ -109,10 +109,6 @@ public final class BlockFile {
         return EncodedTransaction.read(frames, position);
     }
 
-    public void prefetchTransaction(int position, Prefetcher ahead) {
-        EncodedTransaction.prefetch(frames, position, ahead);
-    }
-
     /** The transaction at a position that an index gave, decoded. */
     public <T> T transaction(int position, TransactionMapper<T> mapper) throws IOException {
         return map(transaction(position), mapper);

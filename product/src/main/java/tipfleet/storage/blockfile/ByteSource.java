@@ -13,9 +13,6 @@ public interface ByteSource {
     /** Fills the array, or throws. */
     void read(long position, byte[] into) throws IOException;
 
-    /** Names bytes that will be read soon. Only a mapped file has any use for that. */
-    default void prefetch(long position, int length, Prefetcher ahead) {}
-
     static ByteSource of(FileChannel file) {
         return (position, into) -> {
             for (int done = 0; done < into.length; ) {

@@ -22,12 +22,12 @@ public final class ChainFilters {
         filters = Stream.of(indexes).map(KeyIndex::filter).toArray(BloomFilter[]::new);
     }
 
-    /** Follows a look-up into the first block before place {@code to} that may have the key, or else takes that step. */
-    public void prefetch(Key key, int to, Prefetcher ahead, Prefetcher.Step otherwise) {
-        prefetch(key, 0, to, ahead, otherwise);
+    /** Follows a look-up into the first block before place {@code to} that may have the key. */
+    public void prefetch(Key key, int to, Prefetcher ahead) {
+        prefetch(key, 0, to, ahead);
     }
 
-    private void prefetch(Key key, int from, int to, Prefetcher ahead, Prefetcher.Step otherwise) {
+    private void prefetch(Key key, int from, int to, Prefetcher ahead) {
         int end = Math.min(to, from + GROUP);
         for (int place = from; place < end; place++) {
             filters[place].prefetch(key.fingerprint(), ahead);
@@ -37,9 +37,7 @@ public final class ChainFilters {
             if (passed != 0) {
                 indexes[from + Integer.numberOfTrailingZeros(passed)].prefetch(key, ahead);
             } else if (end < to) {
-                prefetch(key, end, to, ahead, otherwise);
-            } else {
-                otherwise.take();
+                prefetch(key, end, to, ahead);
             }
         });
     }

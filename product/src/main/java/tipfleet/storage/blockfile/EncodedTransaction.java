@@ -38,10 +38,6 @@ public final class EncodedTransaction {
         return new EncodedTransaction(position, frames.read(position, USUAL_FRAME_BYTES));
     }
 
-    static void prefetch(FrameReader frames, int position, Prefetcher ahead) {
-        frames.prefetch(position, USUAL_FRAME_BYTES, ahead);
-    }
-
     /** Checks the bytes that were read from that position of that block's file, in either format. */
     public static EncodedTransaction ofFrame(Hash block, int position, byte[] frame) throws DamagedFileException {
         return new EncodedTransaction(

@@ -80,10 +80,6 @@ final class FrameReader {
         return payload(atLeastOneFrame(position, expectedBytes), salt, position);
     }
 
-    void prefetch(int position, int length, Prefetcher ahead) {
-        source.prefetch(position, length, ahead);
-    }
-
     /** Visits the frames that fill a range, a bounded span at a time, for as long as the visitor wants more. */
     void scan(int from, int to, Visitor visitor) throws IOException {
         for (int position = from; position < to; ) {

@@ -86,12 +86,6 @@ final class HashIndex implements KeyIndex {
             int start = entryAt(buckets, firstEntry(bucket));
             int end = entryAt(buckets, firstEntry(bucket + 1));
             ahead.touch(memory, start, end - start);
-            ahead.then(() -> {
-                int at = nextTagged(start, end, salted);
-                if (at < end) {
-                    EncodedTransaction.prefetch(frames, bytes.getInt(at + Short.BYTES), ahead);
-                }
-            });
         });
     }
 

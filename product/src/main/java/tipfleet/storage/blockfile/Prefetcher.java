@@ -1,6 +1,5 @@
 package tipfleet.storage.blockfile;
 
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
@@ -8,18 +7,18 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Brings what several look-ups are about to read into the processor's caches. It changes no answer, and leaves damage for
- * the look-ups themselves to find. One thread owns it.
+ * Brings the indexes that several look-ups are about to read into the processor's caches. It changes no answer, and reads
+ * no file. One thread owns it.
  *
- * <p>A look-up is a chain of four to eight loads, each of which tells where the next one is. In a virtual machine such a
+ * <p>A look-up is a chain of several loads, each of which tells where the next one is. In a virtual machine such a
  * load waits some 500 ns, while loads that do not depend on each other take 15 ns apiece. So this takes all the look-ups
  * one step at a time, and makes each step's loads in one short loop:
  *
  * <pre>
- * hash A      filters   bucket    entries   transaction
- * address B   filters   directory page
- * address C   filters   filters   a run's directory   page
- *             step 1    step 2    step 3              step 4
+ * hash A      filters   bucket    entries
+ * address B   filters   directory
+ * address C   filters   filters   directory
+ *             step 1    step 2    step 3
  * </pre>
  */
 public final class Prefetcher {
@@ -32,7 +31,7 @@ public final class Prefetcher {
     /** The next step of one look-up. */
     @FunctionalInterface
     public interface Step {
-        void take() throws IOException;
+        void take();
     }
 
     /** The addresses to load at the end of this step. */
@@ -63,7 +62,6 @@ public final class Prefetcher {
     private final Loads otherLines = new Loads();
     private List<Step> next = new ArrayList<>();
     private List<Step> taking = new ArrayList<>();
-    private final List<Runnable> releases = new ArrayList<>();
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -84,16 +82,11 @@ public final class Prefetcher {
                 due.clear();
                 load();
             }
-            raiseFault();
-        } catch (IOException | InternalError | IndexOutOfBoundsException _) {
-            // A mapped file is damaged or was cut short. The look-up that reads it will say so.
         } finally {
             firstLines.count = 0;
             otherLines.count = 0;
             next.clear();
             taking.clear();
-            releases.forEach(Runnable::run);
-            releases.clear();
         }
     }
 
@@ -118,20 +111,7 @@ public final class Prefetcher {
         next.add(step);
     }
 
-    /** Runs that when the last step has been taken. */
-    public void atEnd(Runnable release) {
-        releases.add(release);
-    }
-
     private void load() {
         loaded = firstLines.make() + otherLines.make();
-    }
-
-    /**
-     * When a mapped file has been cut short or the disk fails, HotSpot abandons the access and raises {@link InternalError}
-     * at some later point, in whatever code is running then. Returning from a native method is such a point.
-     */
-    public static void raiseFault() {
-        boolean _ = Thread.holdsLock(Prefetcher.class);
     }
 }

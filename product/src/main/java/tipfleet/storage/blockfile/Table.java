@@ -81,10 +81,6 @@ final class Table implements KeyIndex {
         int near = Math.max(0, guess - USUAL_GUESS_ERROR);
         ahead.touch(directoryMemory, firstKeyAt(near), 2 * USUAL_GUESS_ERROR * keyBytes);
         ahead.touch(directoryMemory, (1L + near) * Integer.BYTES, 2 * USUAL_GUESS_ERROR * Integer.BYTES);
-        ahead.then(() -> {
-            int page = pageFor(name.bytes());
-            frames.prefetch(pagePosition(page), pagePosition(page + 1) - pagePosition(page), ahead);
-        });
     }
 
     boolean mayContain(Key name) {

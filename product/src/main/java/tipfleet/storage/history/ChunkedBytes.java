@@ -21,15 +21,25 @@ final class ChunkedBytes implements PartBytes {
         byte[] read(long position, int length) throws IOException;
     }
 
+    private final int chunkBytes;
     private final Ranges chunks;
     private final Ranges pages;
     private final Map<Long, ByteBuffer> seen = new HashMap<>();
 
     ChunkedBytes(Ranges ranges) {
-        this(ranges, ranges);
+        this(CHUNK_BYTES, ranges);
+    }
+
+    ChunkedBytes(int chunkBytes, Ranges ranges) {
+        this(chunkBytes, ranges, ranges);
     }
 
     ChunkedBytes(Ranges chunks, Ranges pages) {
+        this(CHUNK_BYTES, chunks, pages);
+    }
+
+    private ChunkedBytes(int chunkBytes, Ranges chunks, Ranges pages) {
+        this.chunkBytes = chunkBytes;
         this.chunks = chunks;
         this.pages = pages;
     }
@@ -47,7 +57,7 @@ final class ChunkedBytes implements PartBytes {
         int at = offsetInChunk(position);
         ByteBuffer chunk = seen.get(position - at);
         if (chunk == null) {
-            chunk = ByteBuffer.wrap(chunks.read(position - at, position < HEAD_BYTES ? HEAD_BYTES : CHUNK_BYTES));
+            chunk = ByteBuffer.wrap(chunks.read(position - at, position < HEAD_BYTES ? HEAD_BYTES : chunkBytes));
             seen.put(position - at, chunk);
         }
         require(at + Long.BYTES, chunk.capacity());
@@ -67,8 +77,8 @@ final class ChunkedBytes implements PartBytes {
         }
     }
 
-    private static int offsetInChunk(long position) {
-        return (int) (position < HEAD_BYTES ? position : (position - HEAD_BYTES) % CHUNK_BYTES);
+    private int offsetInChunk(long position) {
+        return (int) (position < HEAD_BYTES ? position : (position - HEAD_BYTES) % chunkBytes);
     }
 
     private static void require(int needed, int read) throws DamagedFileException {

@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.blockfile.DamagedFileException;
-import tipfleet.storage.blockfile.Prefetcher;
-import tipfleet.storage.run.MappedFile;
+import tipfleet.storage.blockfile.OpenFiles;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartReader;
 
-/** A part on this disk. It is mapped when it is first read, and stays so until it is deleted. Any thread may use it. */
+/** A part on this disk. Any thread may use it. */
 final class LocalPart {
-    private record Open(MappedFile file, PartReader reader) {}
+    /** A look-up reads one block of the filter, and a few neighbouring entries of the directory. */
+    private static final int LOOK_UP_CHUNK_BYTES = 512;
 
     /** Something to do with the part's reader. */
     @FunctionalInterface
@@ -25,14 +25,14 @@ final class LocalPart {
 
     private final Part part;
     private final Path path;
-    private final long bytes;
-    private volatile @Nullable Open open;
-    private boolean closed;
+    private final long fileBytes;
+    private volatile @Nullable PartReader firstReader;
+    private volatile boolean deleted;
 
     LocalPart(Part part, Path path, long fileBytes) {
         this.part = part;
         this.path = path;
-        this.bytes = DiskBudget.onDisk(fileBytes);
+        this.fileBytes = fileBytes;
     }
 
     Part part() {
@@ -44,38 +44,33 @@ final class LocalPart {
     }
 
     long bytes() {
-        return bytes;
+        return DiskBudget.onDisk(fileBytes);
     }
 
     /** Returns false if the part has been deleted. Throws {@link DamagedFileException} if its file is bad or gone. */
-    boolean read(Shards shards, Use use) throws IOException {
-        Open now = open;
-        now = now == null ? open(shards) : now;
-        if (now == null || !now.file().tryRetain()) {
-            return false;
-        }
+    boolean read(OpenFiles<LocalPart> descriptors, Shards shards, Use use) throws IOException {
+        ChunkedBytes.Ranges file = (position, length) -> {
+            byte[] read = new byte[Math.clamp(fileBytes - position, 0, length)];
+            descriptors.read(this, position, read);
+            return read;
+        };
         try {
-            use.with(now.reader());
-            Prefetcher.raiseFault();
+            PartReader first = firstReader;
+            if (first == null) {
+                first = new PartReader(part, shards, new ChunkedBytes(file));
+                firstReader = first;
+            }
+            use.with(first.through(new ChunkedBytes(LOOK_UP_CHUNK_BYTES, file)));
             return true;
-        } catch (InternalError | IndexOutOfBoundsException e) {
+        } catch (NoSuchFileException | IndexOutOfBoundsException e) {
+            if (deleted) {
+                return false;
+            }
             throw new DamagedFileException(part + " cannot be read: " + e);
-        } finally {
-            now.file().release();
         }
     }
 
-    /** Its reader until the prefetcher has finished. Null if it has not been read yet, or has been deleted. */
-    @Nullable
-    PartReader readerFor(Prefetcher ahead) {
-        Open now = open;
-        return now != null && now.file().tryRetainFor(ahead) ? now.reader() : null;
-    }
-
-    /**
-     * A reader with a descriptor of its own, which gains from the kernel's read-ahead and holds up no collection while it
-     * waits for the disk. Null if the file is gone.
-     */
+    /** A reader with a descriptor of its own, which gains from the kernel's read-ahead. Null if the file is gone. */
     @Nullable
     PartReader openForScan(Shards shards, Resources open) throws IOException {
         try {
@@ -97,30 +92,7 @@ final class LocalPart {
         }
     }
 
-    /** Reads that are under way may finish. */
-    synchronized void close() {
-        Open now = open;
-        if (!closed && now != null) {
-            now.file().release();
-        }
-        closed = true;
-    }
-
-    private synchronized @Nullable Open open(Shards shards) throws IOException {
-        if (open == null && !closed) {
-            MappedFile file;
-            try {
-                file = new MappedFile(path);
-            } catch (NoSuchFileException e) {
-                throw new DamagedFileException("the file of " + part + " is gone");
-            }
-            try {
-                open = new Open(file, new PartReader(part, shards, file));
-            } catch (IOException | InternalError | IndexOutOfBoundsException e) {
-                file.release();
-                throw new DamagedFileException(part + " cannot be read: " + e);
-            }
-        }
-        return open;
+    void markDeleted() {
+        deleted = true;
     }
 }

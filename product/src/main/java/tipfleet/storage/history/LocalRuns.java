@@ -2,9 +2,9 @@ package tipfleet.storage.history;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -28,9 +28,8 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Folders;
 import tipfleet.storage.blockfile.DamagedFileException;
-import tipfleet.storage.blockfile.Prefetcher;
+import tipfleet.storage.blockfile.OpenFiles;
 import tipfleet.storage.run.Part;
-import tipfleet.storage.run.PartReader;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.Search;
@@ -55,6 +54,7 @@ final class LocalRuns implements AutoCloseable {
     private record Held(SortedRun run, AtomicReferenceArray<@Nullable LocalPart> parts, AtomicInteger count) {}
 
     private final Path folder;
+    private final OpenFiles<LocalPart> descriptors;
     private volatile Map<RunKind, Held[]> byKind = new EnumMap<>(RunKind.class);
     private final Map<Part, LocalPart> all = new ConcurrentHashMap<>();
     private final Queue<LocalPart> damaged = new ConcurrentLinkedQueue<>();
@@ -62,7 +62,8 @@ final class LocalRuns implements AutoCloseable {
     private final AtomicLong changes = new AtomicLong();
     private final LongAdder damagedCount = new LongAdder();
 
-    LocalRuns(Path folder) throws IOException {
+    LocalRuns(Path folder, int openParts) throws IOException {
+        descriptors = new OpenFiles<>(LocalPart::path, openParts);
         this.folder = DurableFiles.createDirectories(folder);
 
         try (Stream<Path> files = Files.list(folder)) {
@@ -71,7 +72,11 @@ final class LocalRuns implements AutoCloseable {
                 if (part == null) {
                     Folders.delete(file);
                 } else {
-                    register(new LocalPart(part, file, Files.size(file)));
+                    try {
+                        register(new LocalPart(part, file, Files.size(file)));
+                    } catch (NoSuchFileException e) {
+                        LOG.info("{} was deleted just now, and will be fetched again", part);
+                    }
                 }
             }
         }
@@ -96,26 +101,6 @@ final class LocalRuns implements AutoCloseable {
             }
         }
         return top;
-    }
-
-    /** Follows a search for the newest entry at that point. */
-    void prefetch(RunKind kind, long point, Prefetcher ahead) {
-        List<PartReader> readers = new ArrayList<>();
-        for (Held held : heldRuns(kind)) {
-            LocalPart part = held.parts().get(held.run().partIndex(point));
-            PartReader reader = part == null ? null : part.readerFor(ahead);
-            if (reader != null) {
-                reader.prefetchFilter(point, ahead);
-                readers.add(reader);
-            }
-        }
-        ahead.then(() -> {
-            for (PartReader reader : readers) {
-                if (reader.prefetchEntry(point, ahead)) {
-                    return;
-                }
-            }
-        });
     }
 
     @Nullable
@@ -177,9 +162,10 @@ final class LocalRuns implements AutoCloseable {
                             .filter(other -> !other.run().equals(held.run()))
                             .toArray(Held[]::new));
         }
-        part.close();
+        part.markDeleted();
         try {
             Files.deleteIfExists(part.path());
+            descriptors.forget(part);
         } finally {
             bytes.addAndGet(-part.bytes());
             changes.incrementAndGet();
@@ -228,8 +214,8 @@ final class LocalRuns implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        all.values().forEach(LocalPart::close);
+    public void close() throws IOException {
+        descriptors.close();
     }
 
     private boolean find(LocalPart part, Search search, long top, Shards shards, List<RunEntry> found) {
@@ -237,7 +223,7 @@ final class LocalRuns implements AutoCloseable {
         // Only a run that is wider than what is left can have entries above the heights that are left.
         Search rest = part.part().run().last() > top ? search.within(top, search.bottom(), search.limit()) : search;
         try {
-            return part.read(shards, reader -> reader.find(rest, found));
+            return part.read(descriptors, shards, reader -> reader.find(rest, found));
         } catch (IOException e) {
             found.subList(before, found.size()).clear();
             if (e instanceof DamagedFileException) {

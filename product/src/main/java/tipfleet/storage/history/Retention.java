@@ -28,7 +28,7 @@ final class Retention {
     static final int SPARE = Integer.MAX_VALUE;
     private static final int WIDE_RECORDS = SPARE - 1;
 
-    /** Linux allows a process 65,530 mappings. */
+    /** Each takes a little memory, and a start lists them all. */
     private static final int MOST_PARTS = 40_000;
 
     /** Longer than a segment lasts. */

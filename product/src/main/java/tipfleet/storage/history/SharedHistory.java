@@ -12,10 +12,8 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.Archive;
-import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunEntry;
-import tipfleet.storage.run.RunKey;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Search;
@@ -35,6 +33,7 @@ public final class SharedHistory implements AutoCloseable {
      */
     public record Host(
             Path runsFolder,
+            int openParts,
             Path staging,
             DiskBudget budget,
             Supplier<Catalog> catalog,
@@ -68,7 +67,7 @@ public final class SharedHistory implements AutoCloseable {
             throws IOException {
         this.catalog = host.catalog();
         this.timing = timing;
-        local = new LocalRuns(host.runsFolder());
+        local = new LocalRuns(host.runsFolder(), host.openParts());
         ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads, host.readTurns());
         catalogs = new ArchivedCatalogs(archive);
         catalogs.learn(catalog.get());
@@ -110,11 +109,6 @@ public final class SharedHistory implements AutoCloseable {
         return unsearchedTop < search.bottom()
                 ? found
                 : remote.finish(search, new Findings(found, unsearchedTop), duties);
-    }
-
-    /** Follows a search for a key's newest entry, as far as it is on this disk. */
-    public void prefetch(RunKind kind, RunKey key, Prefetcher ahead) {
-        local.prefetch(kind, key.point(), ahead);
     }
 
     /** Answers a peer from this disk alone, as far down as it can. */
@@ -234,7 +228,7 @@ public final class SharedHistory implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         local.close();
     }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,11 +55,10 @@ public final class Deltas {
      * @param chunk a buffer with room for a whole chunk, whose limit is set to the end of what was written
      */
     static boolean expand(ByteBuffer delta, DeltaBases files, ByteBuffer chunk) {
-        // Forks are rare, so this often runs before it is compiled. It makes no objects in its loop.
         try {
-            ByteBuffer[] bases = new ByteBuffer[Byte.toUnsignedInt(delta.get())];
+            FileChannel[] bases = new FileChannel[Byte.toUnsignedInt(delta.get())];
             for (int i = 0; i < bases.length; i++) {
-                bases[i] = files.map(Hash.read(delta));
+                bases[i] = files.open(Hash.read(delta));
             }
             int at = 0;
             while (delta.hasRemaining()) {
@@ -68,14 +68,17 @@ public final class Deltas {
                 at += fresh;
                 if (delta.hasRemaining()) {
                     int lengthAndBase = delta.getInt();
-                    chunk.put(at, bases[lengthAndBase & 0xFF], delta.getInt(), lengthAndBase >>> Byte.SIZE);
-                    at += lengthAndBase >>> Byte.SIZE;
+                    ByteBuffer repeated = chunk.slice(at, lengthAndBase >>> Byte.SIZE);
+                    if (bases[lengthAndBase & 0xFF].read(repeated, Integer.toUnsignedLong(delta.getInt()))
+                            < repeated.capacity()) {
+                        return false;
+                    }
+                    at += repeated.capacity();
                 }
             }
             chunk.limit(at);
             return true;
-        } catch (IOException | IndexOutOfBoundsException | BufferUnderflowException | InternalError e) {
-            // The last is how a failed read of a mapped file shows.
+        } catch (IOException | IndexOutOfBoundsException | BufferUnderflowException e) {
             return false;
         }
     }

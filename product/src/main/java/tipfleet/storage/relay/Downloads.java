@@ -38,7 +38,7 @@ final class Downloads implements Connection.Handler {
 
     private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
 
-    private static final Duration KEEP_BASES_MAPPED = Duration.ofSeconds(1);
+    private static final Duration KEEP_BASES_OPEN = Duration.ofSeconds(1);
 
     private final RelayLoop loop;
     private final Uploads uploads;
@@ -69,7 +69,7 @@ final class Downloads implements Connection.Handler {
         this.loop = loop;
         this.uploads = uploads;
         this.metrics = metrics;
-        DeltaBases bases = new DeltaBases(files, unmap -> loop.after(KEEP_BASES_MAPPED.toNanos(), unmap));
+        DeltaBases bases = new DeltaBases(files, close -> loop.after(KEEP_BASES_OPEN.toNanos(), close));
         receiver =
                 new ChunkReceiver(Collections.unmodifiableMap(downloads), pushes, scheduler, uploads, bases, metrics);
         requestSoon = loop.coalesced(Duration.ZERO, this::request);

@@ -14,7 +14,7 @@ import tipfleet.storage.blockfile.DamagedFileException;
  * </pre>
  *
  * Each page, filter block and directory entry has a check of its own, bound to its position and the file's {@code seal}.
- * So a look-up reads only the few that it needs, from a mapping or from a bucket, and trusts no unchecked byte.
+ * So a look-up reads only the few that it needs, from a disk or from a bucket, and trusts no unchecked byte.
  *
  * @param seal drawn for each file, since two replicas may build different files, both right, under one name
  */

@@ -8,14 +8,10 @@ import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.blockfile.EvenSearch;
-import tipfleet.storage.blockfile.Prefetcher;
 
 /** Reads a part's file. Any thread may use it. It throws {@link DamagedFileException} rather than trust a bad byte. */
 public final class PartReader {
     private static final int SCAN_BYTES = 256 * 1024;
-
-    /** In pages, for a part of the usual size. */
-    private static final int USUAL_GUESS_ERROR = 12;
 
     private final Part part;
     private final Shards shards;
@@ -23,10 +19,19 @@ public final class PartReader {
     private final PartLayout layout;
 
     public PartReader(Part part, Shards shards, PartBytes file) throws IOException {
+        this(part, shards, file, PartLayout.read(file, part, shards));
+    }
+
+    private PartReader(Part part, Shards shards, PartBytes file, PartLayout layout) {
         this.part = part;
         this.shards = shards;
         this.file = file;
-        layout = PartLayout.read(file, part, shards);
+        this.layout = layout;
+    }
+
+    /** A reader of the same file by other means, which need not read its header again. */
+    public PartReader through(PartBytes same) {
+        return new PartReader(part, shards, same, layout);
     }
 
     /** Adds the entries that the search asks for, until {@code found} has as many as its limit. */
@@ -80,25 +85,6 @@ public final class PartReader {
         for (int block = 0; block < layout.filterBlocks(); block++) {
             boolean _ = filterHas(block, 0);
         }
-    }
-
-    public void prefetchFilter(long point, Prefetcher ahead) {
-        file.prefetch(layout.filterBlockAt(filterBlock(point)), PartLayout.FILTER_BLOCK_BYTES, ahead);
-    }
-
-    /** Follows the search for a key's newest entry, if it passes the filter. Returns whether it does. */
-    public boolean prefetchEntry(long point, Prefetcher ahead) throws IOException {
-        if (!mayContain(point)) {
-            return false;
-        }
-        int near = Math.max(0, guessPage(point) - USUAL_GUESS_ERROR);
-        file.prefetch(layout.directoryEntryAt(near), 2 * USUAL_GUESS_ERROR * PartLayout.DIRECTORY_ENTRY_BYTES, ahead);
-        ahead.then(() -> {
-            int page = pageBefore(point, Long.MAX_VALUE);
-            int start = checkedPosition(page);
-            file.prefetch(start, checkedPosition(page + 1) - start, ahead);
-        });
-        return true;
     }
 
     private int filterBlock(long point) {

@@ -22,7 +22,6 @@ import tipfleet.runtime.os.DurableFiles;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.blockfile.DamagedFileException;
-import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.NotCoveredException;
 
@@ -47,7 +46,7 @@ final class BlockFiles implements AutoCloseable {
             Runnable onDamage) {
         this.folder = folder;
         this.open = new BlockBytes(folder, settings);
-        this.indexes = new Indexes(settings.mappedHeights() > 0);
+        this.indexes = new Indexes(settings.offHeapIndexes());
         this.sealed = sealed;
         this.archived = archived;
         this.onDamage = onDamage;
@@ -59,23 +58,15 @@ final class BlockFiles implements AutoCloseable {
             return archiveReader(block);
         }
         ByteSource local = open.of(block);
-        return new BlockFile(block, new ByteSource() {
-            @Override
-            public void read(long position, byte[] into) throws IOException {
-                try {
-                    (isLocal(block) ? local : archived.of(block)).read(position, into);
-                } catch (NoSuchFileException e) {
-                    if (block.height() > sealed.get().catalog().topHeight()) {
-                        throw e;
-                    }
-                    noteFailure(block, e);
-                    archived.of(block).read(position, into);
+        return new BlockFile(block, (position, into) -> {
+            try {
+                (isLocal(block) ? local : archived.of(block)).read(position, into);
+            } catch (NoSuchFileException e) {
+                if (block.height() > sealed.get().catalog().topHeight()) {
+                    throw e;
                 }
-            }
-
-            @Override
-            public void prefetch(long position, int length, Prefetcher ahead) {
-                local.prefetch(position, length, ahead);
+                noteFailure(block, e);
+                archived.of(block).read(position, into);
             }
         });
     }
@@ -274,7 +265,13 @@ final class BlockFiles implements AutoCloseable {
 
     private void markDamaged(BlockInfo block, IOException cause) {
         if (damaged.putIfAbsent(block.hash(), block) == null) {
-            LOG.warn("the file of block {} is damaged and must be fetched again: {}", block, cause.toString());
+            if (cause instanceof NoSuchFileException) {
+                // As likely as a loss: an abandoned tip that no peer has supplied yet, or a file discarded under its
+                // reader.
+                LOG.info("block {} has no file here, and will be fetched if it is needed", block);
+            } else {
+                LOG.warn("the file of block {} is damaged and must be fetched again: {}", block, cause.toString());
+            }
             onDamage.run();
         }
     }

@@ -85,7 +85,14 @@ public final class BlockStore implements AutoCloseable {
                 new BlockUploader(folder, files, archived, members, retired, settings.timing(), counters);
         BlockCache cache = new BlockCache(sealedFile, files, staging, uploader, this::sealedBlock);
         SharedHistory.Host host = new SharedHistory.Host(
-                folder.runs(), folder.staging(), budget, () -> sealedFile.get().catalog(), uploader, cache, readTurns);
+                folder.runs(),
+                settings.openParts(),
+                folder.staging(),
+                budget,
+                () -> sealedFile.get().catalog(),
+                uploader,
+                cache,
+                readTurns);
         history =
                 resources.add(new SharedHistory(host, archive, peers, settings.policy(), settings.timing(), counters));
         BlockInfo lastFinal = keeper.window().lastFinal();

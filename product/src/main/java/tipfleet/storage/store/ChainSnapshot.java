@@ -21,7 +21,6 @@ import tipfleet.storage.blockfile.Key;
 import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.run.ReferenceCount;
-import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.Search;
 
 /**
@@ -210,7 +209,6 @@ final class ChainSnapshot implements Snapshot {
                 throw files.failed(block.info(), e);
             }
         }
-        ahead.run(() -> page.prefetch(ahead));
         long top = Math.min(beforeHeight, sealedTop);
         if (top >= 0 && top > afterHeight) {
             sealed.fill(page, address, top, top == beforeHeight ? beforeIndex : Search.WHOLE_BLOCK, afterHeight + 1);
@@ -220,20 +218,17 @@ final class ChainSnapshot implements Snapshot {
 
     @Override
     public void prefetchTransaction(Hash hash, Prefetcher ahead) {
-        transactionFilters.prefetch(
-                Key.of(hash), depth(sealedTop()), ahead, () -> sealed.prefetchTransaction(hash, ahead));
+        transactionFilters.prefetch(Key.of(hash), depth(sealedTop()), ahead);
     }
 
     @Override
     public void prefetchAccount(Address address, Prefetcher ahead) {
-        accountFilters.prefetch(
-                Key.of(address), depth(sealedTop()), ahead, () -> sealed.prefetch(RunKind.BALANCES, address, ahead));
+        accountFilters.prefetch(Key.of(address), depth(sealedTop()), ahead);
     }
 
     @Override
     public void prefetchHistory(Address address, Prefetcher ahead) {
-        historyFilters.prefetch(
-                Key.of(address), depth(sealedTop()), ahead, () -> sealed.prefetch(RunKind.HISTORY, address, ahead));
+        historyFilters.prefetch(Key.of(address), depth(sealedTop()), ahead);
     }
 
     @Override

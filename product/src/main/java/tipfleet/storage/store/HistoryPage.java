@@ -8,7 +8,6 @@ import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.blockfile.Key;
-import tipfleet.storage.blockfile.Prefetcher;
 
 /**
  * Where the transactions of one page of a history are. They lie far apart, and in the archive or on a cold disk each would
@@ -41,10 +40,6 @@ final class HistoryPage {
             add(new TransactionPlace(block, position, null, file));
             return room() > 0;
         });
-    }
-
-    void prefetch(Prefetcher ahead) {
-        places.forEach(place -> place.prefetch(ahead));
     }
 
     void read(BlockFiles files, Predicate<StoredTransaction> wantsMore) {

@@ -15,7 +15,6 @@ import tipfleet.storage.blockfile.BlockFile;
 import tipfleet.storage.blockfile.BlockIndex;
 import tipfleet.storage.blockfile.Fields;
 import tipfleet.storage.blockfile.Key;
-import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.history.SharedHistory;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunEntry;
@@ -125,14 +124,6 @@ final class SealedHistory {
                 }
             }
         }
-    }
-
-    void prefetchTransaction(Hash hash, Prefetcher ahead) {
-        history.prefetch(RunKind.TRANSACTIONS, RunKey.of(shards(), hash), ahead);
-    }
-
-    void prefetch(RunKind kind, Address address, Prefetcher ahead) {
-        history.prefetch(kind, RunKey.of(shards(), address), ahead);
     }
 
     private void fillFromBlock(HistoryPage page, Address address, BlockInfo block, int beforeIndex) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.storage.blockfile.BlockFile;
-import tipfleet.storage.blockfile.Prefetcher;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.TransactionValue;
 
@@ -26,13 +25,6 @@ record TransactionPlace(
     /** The same place, with its bytes asked for. */
     TransactionPlace ahead(BlockFiles files) {
         return whole == null ? new TransactionPlace(block, position, null, files.readerAhead(block, position)) : this;
-    }
-
-    /** Only where a reader is at hand, as in the window. An older block may be on the disk alone, and this would wait for it. */
-    void prefetch(Prefetcher ahead) {
-        if (file != null) {
-            file.prefetchTransaction(position, ahead);
-        }
     }
 
     boolean isInArchive(BlockFiles files) {

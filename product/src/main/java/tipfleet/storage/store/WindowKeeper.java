@@ -1,12 +1,9 @@
 package tipfleet.storage.store;
 
-import java.util.ArrayList;
-import tipfleet.storage.blockfile.DamagedFileException;
-import java.nio.file.NoSuchFileException;
-import tipfleet.runtime.os.Resources;
-
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,6 +21,8 @@ import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.os.Resources;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.run.Catalog;
 

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tipfleet.storage.run.MappedFile;
 
 class PrefetcherTest {
     private static final int FILE_BYTES = 1 << 16;
@@ -24,28 +23,13 @@ class PrefetcherTest {
     Path folder;
 
     @Test
-    void lookUpsAdvanceTogetherAndReleaseAtTheEnd() {
+    void lookUpsAdvanceTogether() {
         ahead.run(() -> {
-            ahead.atEnd(() -> taken.add("released"));
             steps("a", 3);
             steps("b", 2);
         });
 
-        assertThat(taken).containsExactly("a3", "b2", "a2", "b1", "a1", "released");
-    }
-
-    @Test
-    void damageEndsTheRunQuietlyAndLeavesNothingForTheNext() {
-        ahead.run(() -> {
-            ahead.atEnd(() -> taken.add("released"));
-            steps("a", 3);
-            ahead.then(() -> {
-                throw new DamagedFileException("on purpose");
-            });
-        });
-        ahead.run(() -> steps("b", 2));
-
-        assertThat(taken).containsExactly("a3", "a2", "released", "b2", "b1");
+        assertThat(taken).containsExactly("a3", "b2", "a2", "b1", "a1");
     }
 
     /** Its loads are unchecked, so each of these would end the process. */
@@ -68,26 +52,6 @@ class PrefetcherTest {
         });
 
         assertThat(taken).containsExactly("a2", "a1");
-    }
-
-    /** Only compiled code delays the JVM's error, so good loads keep the loop hot between the bad ones. */
-    @Test
-    void aFileCutShortUnderItsMappingRaisesNothingAndIsStillReleased() throws IOException {
-        Path path = newFile();
-        MappedFile file = new MappedFile(path);
-        Files.write(path, new byte[FILE_BYTES / 2]);
-
-        for (int round = 0; round < 100_000; round++) {
-            int position = round % 1000 == 0 ? FILE_BYTES - 512 : 0;
-            ahead.run(() -> {
-                assertThat(file.tryRetainFor(ahead)).isTrue();
-                file.prefetch(position, 512, ahead);
-            });
-            Prefetcher.raiseFault();
-        }
-        file.release();
-
-        assertThat(file.tryRetain()).isFalse();
     }
 
     private Path newFile() throws IOException {

@@ -44,7 +44,7 @@ class RemoteSearchTest {
         bucket.setDelay(Duration.ofSeconds(3));
         LongAdder reads = new LongAdder();
         RemoteSearch remote = new RemoteSearch(
-                new LocalRuns(folder),
+                new LocalRuns(folder, 8),
                 new ArchivedRuns(bucket, reads, new ArchiveTurns(() -> false)),
                 catalogs(),
                 HistoryTiming.DEFAULT,
@@ -67,7 +67,7 @@ class RemoteSearchTest {
             return PeerSearch.NONE.ask(owners, search);
         };
         RemoteSearch remote = new RemoteSearch(
-                new LocalRuns(folder),
+                new LocalRuns(folder, 8),
                 new ArchivedRuns(new FakeObjectStore(), new LongAdder(), new ArchiveTurns(() -> false)),
                 catalogs(),
                 HistoryTiming.DEFAULT,

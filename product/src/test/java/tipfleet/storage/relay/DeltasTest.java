@@ -89,9 +89,9 @@ class DeltasTest implements RelayStorage {
 
     private Optional<byte[]> expand(byte[] delta) {
         ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
-        List<Runnable> unmappings = new ArrayList<>();
-        boolean expanded = Deltas.expand(ByteBuffer.wrap(delta), new DeltaBases(this, unmappings::add), chunk);
-        unmappings.forEach(Runnable::run);
+        List<Runnable> closings = new ArrayList<>();
+        boolean expanded = Deltas.expand(ByteBuffer.wrap(delta), new DeltaBases(this, closings::add), chunk);
+        closings.forEach(Runnable::run);
         return expanded ? Optional.of(Arrays.copyOf(chunk.array(), chunk.limit())) : Optional.empty();
     }
 }

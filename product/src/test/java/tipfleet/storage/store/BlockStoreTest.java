@@ -217,7 +217,7 @@ class BlockStoreTest {
         }
         store.close();
         StoreFolder folder = StoreFolder.in(data);
-        try (BlockFiles files = files(64, 0)) {
+        try (BlockFiles files = files(64, false)) {
             for (BlockInfo block : chain.reversed()) {
                 files.reader(block).ethereum();
             }
@@ -234,7 +234,7 @@ class BlockStoreTest {
     @Test
     void aReadAfterClosingLeavesNoFileOpen() throws IOException {
         Stores.add(store, first);
-        BlockFiles files = files(1, 0);
+        BlockFiles files = files(1, false);
         BlockFile reader = files.reader(store.info(first.hash()));
         store.close();
         files.close();
@@ -249,7 +249,7 @@ class BlockStoreTest {
         store.close();
         var address = first.accounts().getFirst().address();
         Key account = Key.of(address);
-        try (BlockFiles files = files(3, 4)) {
+        try (BlockFiles files = files(3, true)) {
             WindowKeeper keeper = new WindowKeeper(files, new DiskBudget(data, 1, 0), Catalog.EMPTY, List.of());
             IndexedBlock indexed = keeper.window().unsettled().get(block.hash());
             assertThat(indexed.tryRetain()).isTrue();
@@ -265,10 +265,10 @@ class BlockStoreTest {
         }
     }
 
-    private BlockFiles files(int descriptors, int mappedHeights) throws IOException {
+    private BlockFiles files(int descriptors, boolean offHeap) throws IOException {
         StoreFolder folder = StoreFolder.in(data);
         StoreSettings settings =
-                new StoreSettings(1, 0, descriptors, mappedHeights, RunPolicy.DEFAULT, HistoryTiming.DEFAULT);
+                new StoreSettings(1, 0, descriptors, offHeap, RunPolicy.DEFAULT, HistoryTiming.DEFAULT);
         return new BlockFiles(
                 folder,
                 settings,

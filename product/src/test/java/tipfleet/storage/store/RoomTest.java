@@ -1,10 +1,12 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.history.PeerSearch;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,10 +27,12 @@ import tipfleet.runtime.os.Folders;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.history.ArchivedCatalogs;
 import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.history.HistoryTiming;
+import tipfleet.storage.history.PeerSearch;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
 import tipfleet.storage.run.Segment;
@@ -126,6 +130,47 @@ class RoomTest {
         }
     }
 
+    /** A garbage collection waits for a thread that is in a page fault, so on a hung disk a mapping stops the whole process. */
+    @Test
+    void noFileOfAStoreIsMapped() throws IOException {
+        try (BlockStore store = Stores.open(data)) {
+            List<Block> chain = new ArrayList<>(List.of(names.block(0, Stores.ORIGIN, 5)));
+            while (chain.size() < 8) {
+                Stores.addAndSettle(store, chain.getLast(), false);
+                chain.add(names.child(chain.getLast(), 5));
+            }
+            Stores.add(store, chain.getLast());
+            Stores.work(store);
+            try (Snapshot tip = store.pin(chain.getLast().hash())) {
+                for (Block block : chain) {
+                    assertThat(tip.transaction(block.transactions().getFirst().hash()))
+                            .isNotNull();
+                }
+            }
+
+            assertThat(store.usage().runBytes()).isPositive();
+            assertThat(Files.readString(Path.of("/proc/self/maps"))).doesNotContain(data.toString());
+        }
+    }
+
+    @Test
+    void anAbandonedTipThatHasYetToArriveIsNotCalledDamaged() throws IOException {
+        PrintStream standardError = System.err;
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        BlockInfo absent = EncodedBlock.of(names.block(0, Stores.ORIGIN, 1)).info();
+        try (BlockStore store = Stores.open(data)) {
+            System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+            store.settle(new Settled(0, absent, true));
+            assertThat(store.inventory().damaged()).containsExactly(absent);
+        } finally {
+            System.setErr(standardError);
+        }
+
+        assertThat(log.toString(StandardCharsets.UTF_8))
+                .contains("has no file here")
+                .doesNotContain(absent + " is damaged");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"runs", "unsettled", "staging", "kept"})
     void aFolderThatIsLostIsMadeAgain(String name) throws IOException {
@@ -165,7 +210,10 @@ class RoomTest {
     private BlockStore open(long budget, RunPolicy policy) throws IOException {
         HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofDays(100), false);
         return Stores.open(
-                new CrashableDisk(data).root(), new StoreSettings(budget, 0, 8, 0, policy, timing), archive, () -> {});
+                new CrashableDisk(data).root(),
+                new StoreSettings(budget, 0, 8, false, policy, timing),
+                archive,
+                () -> {});
     }
 
     private void work(BlockStore store) {

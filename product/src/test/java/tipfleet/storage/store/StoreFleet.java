@@ -107,7 +107,7 @@ final class StoreFleet implements AutoCloseable {
     /** Opens a store on whatever its folder holds. */
     void start(String id) throws IOException {
         HistoryTiming timing = new HistoryTiming(nanos::get, Duration.ofSeconds(10), Duration.ofMinutes(1), false);
-        StoreSettings settings = new StoreSettings(budgetBytes, 0, 8, 0, policy, timing);
+        StoreSettings settings = new StoreSettings(budgetBytes, 0, 8, false, policy, timing);
         if (!disks.containsKey(id)) {
             disks.put(id, new CrashableDisk(folder.resolve(id)));
         }

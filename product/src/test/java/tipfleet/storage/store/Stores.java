@@ -27,12 +27,12 @@ import tipfleet.storage.run.RunPolicy;
 public final class Stores {
     public static final Hash ORIGIN = new Hash(7, 7, 7, 7);
 
-    /** Segments are three blocks, runs have many parts, and files are opened and mapped again all the time. */
+    /** Segments are three blocks, runs have many parts, and files are opened again all the time. */
     public static final StoreSettings TINY = new StoreSettings(
             1L << 32,
             0,
             3,
-            4,
+            true,
             new RunPolicy(3, 0, 2, 48 << 10, 7, 3),
             new HistoryTiming(System::nanoTime, Duration.ofSeconds(1), Duration.ofHours(1), false));
 

@@ -1,0 +1,108 @@
+package tipfleet.storage.blockfile;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/**
+ * A bounded set of open files, each under a key. Any of them may be closed at any moment, and a reader then opens it again.
+ * The one opened longest ago goes first: opening a busy file again costs only microseconds.
+ *
+ * <p>They are read with system calls, which hold up only their own thread while the disk works. A mapping would be quicker, but a
+ * garbage collection waits for a thread that is in a page fault, so a hung disk would stop the whole process.
+ */
+public final class OpenFiles<K> implements AutoCloseable {
+    private final Function<K, Path> paths;
+    private final int limit;
+
+    /** Whoever takes a file out of this map closes it. */
+    private final Map<K, FileChannel> files = new ConcurrentHashMap<>();
+
+    private final Queue<Map.Entry<K, FileChannel>> byAge = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger queued = new AtomicInteger();
+    private volatile boolean closed;
+
+    public OpenFiles(Function<K, Path> paths, int limit) {
+        this.paths = paths;
+        this.limit = limit;
+    }
+
+    public void read(K key, long position, byte[] into) throws IOException {
+        while (true) {
+            FileChannel file = get(key);
+            try {
+                ByteSource.of(file).read(position, into);
+                return;
+            } catch (ClosedByInterruptException e) {
+                throw e;
+            } catch (ClosedChannelException e) {
+                drop(key, file);
+            }
+        }
+    }
+
+    /** Makes the next read open the path again. Call it after replacing or deleting the file. */
+    public void forget(K key) throws IOException {
+        FileChannel file = files.remove(key);
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        for (K key : files.keySet()) {
+            forget(key);
+        }
+    }
+
+    private FileChannel get(K key) throws IOException {
+        FileChannel file = files.get(key);
+        if (file != null) {
+            return file;
+        }
+        try {
+            // Opening inside the map's lock orders it against forget, so a replaced file is never cached.
+            file = files.computeIfAbsent(key, this::open);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        if (closed) {
+            drop(key, file);
+            throw new ClosedChannelException();
+        }
+        Map.Entry<K, FileChannel> oldest = queued.get() > limit ? byAge.poll() : null;
+        if (oldest != null) {
+            queued.decrementAndGet();
+            drop(oldest.getKey(), oldest.getValue());
+        }
+        return file;
+    }
+
+    private FileChannel open(K key) {
+        try {
+            FileChannel file = FileChannel.open(paths.apply(key));
+            byAge.add(Map.entry(key, file));
+            queued.incrementAndGet();
+            return file;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void drop(K key, FileChannel file) throws IOException {
+        if (files.remove(key, file)) {
+            file.close();
+        }
+    }
+}
