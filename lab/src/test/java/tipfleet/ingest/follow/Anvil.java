@@ -112,6 +112,11 @@ final class Anvil implements AutoCloseable {
         return reply.get("result");
     }
 
+    /** The same, but it never shows a {@link #fork} half made. */
+    synchronized JsonNode answerBetweenForks(String method, JsonNode params) {
+        return answer(method, params);
+    }
+
     ObjectNode dumpState() throws IOException {
         byte[] compressed = Hex.parse(call("anvil_dumpState").stringValue());
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {

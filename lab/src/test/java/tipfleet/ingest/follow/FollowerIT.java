@@ -25,6 +25,9 @@ import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
@@ -228,8 +231,9 @@ class FollowerIT {
 
     @Test
     void aForkThatReplacesAPartOfTheStateIsCrossedInOneStep() throws Exception {
-        proxy.script = (method, params) ->
-                method.equals("web3_clientVersion") ? JSON.valueToTree("Geth") : anvil.answer(method, params);
+        proxy.script = (method, params) -> method.equals("web3_clientVersion")
+                ? JSON.valueToTree("Geth")
+                : anvil.answerBetweenForks(method, params);
         anvil.mine(1, random);
         ObjectNode dump = anvil.dumpState();
         Path file = Files.writeString(folder.resolve("state.json"), dump.toString());
@@ -238,14 +242,40 @@ class FollowerIT {
         anvil.mine(5, random);
         awaitTip();
 
-        proxy.status = () -> 503;
         anvil.fork(5, 5, random);
-        proxy.status = () -> 200;
 
         await().atMost(Child.PATIENCE).until(() -> follower.output().contains("abandoning"));
         assertThat(follower.output()).containsPattern("Published up to 6:.*abandoning 6:");
         awaitTip();
         answers().assertSameState("latest");
+    }
+
+    @Test
+    void aForkThatReplacesTheFirstBlockRaisesTheAlarmAgainIfTheFleetForgetsIt() throws Exception {
+        anvil.mine(3, random);
+        follow("--start-block", "3");
+        awaitTip();
+        Hash first = feed.ledger().head().hash();
+        anvil.mine(1, random);
+        Block head = new BranchReader(closeLater(new NodeClient(anvil.url, 100)), 31_337, ChainRules.ETHEREUM)
+                .read(Hash.parse(anvil.headHash()));
+        awaitTip();
+
+        proxy.status = () -> 503;
+        anvil.fork(2, 2, random);
+        proxy.status = () -> 200;
+        await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
+
+        // This ends the alarm, as the loss of the coordinators' disks would.
+        proxy.status = () -> 503;
+        await().atMost(Child.PATIENCE).until(() -> {
+            feed.publish(head, Placement.HEAD.onlyAfter(head.hash()));
+            return !answers().ledgerLost();
+        });
+        proxy.status = () -> 200;
+
+        await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
+        assertThat(feed.ledger().blocks()).map(BlockHeader::hash).containsExactly(first, head.hash());
     }
 
     @Test

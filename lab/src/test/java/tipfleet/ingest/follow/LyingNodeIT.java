@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -128,6 +129,26 @@ class LyingNodeIT {
         assertThat(readHead()).isEqualTo(truth);
         assertThat(truth.accounts())
                 .contains(new Account(PAYEE, Amount.of(Anvil.VALUE), 0), new Account(AUTHORITY, Amount.ZERO, 1));
+    }
+
+    @Test
+    void anAuthorizationThatIsNotUsedCostsOneMoreQuestion() throws Exception {
+        start();
+        anvil.call("anvil_setCode", AUTHORITY.toString(), "0x00");
+        anvil.mine();
+        delegate();
+        anvil.mine();
+        AtomicInteger questions = new AtomicInteger();
+        proxy.script = (method, params) -> {
+            if (method.equals("eth_getTransactionCount")
+                    && params.get(0).stringValue().equals(AUTHORITY.toString())) {
+                questions.incrementAndGet();
+            }
+            return anvil.answer(method, params);
+        };
+
+        assertThat(readHead().accounts()).map(Account::address).doesNotContain(AUTHORITY);
+        assertThat(questions).as("before the block, after it, and once more").hasValue(3);
     }
 
     @Test

@@ -251,6 +251,9 @@ final class CheckedTransaction {
                 .put("gasUsed", Quantity.format(gasUsed))
                 .put("effectiveGasPrice", Quantity.format(fee.gasPrice()))
                 .put("contractAddress", createdContract());
+        if (hasBlobs()) {
+            receipt.put("blobGasUsed", Quantity.format(TransactionFee.blobGas(transaction)));
+        }
         for (String name : TransactionFee.receiptFields(type, rules)) {
             if (json.hasNonNull(name)) {
                 receipt.set(name, json.path(name));

@@ -105,7 +105,7 @@ final class FollowLoop implements Runnable {
         }
         Status now = node.status();
         BlockHeader head = ledger.head();
-        if (head == null || ledger.tip() == null) {
+        if (head == null || (ledger.tip() == null && ledger.blocks().size() == 1)) {
             // Posting it again restores it, if the only feed that had it is gone.
             if (head == null || !ledger.missing().isEmpty()) {
                 copier(now.chainId()).publishFirst(now, settings.startHeight());
@@ -126,9 +126,8 @@ final class FollowLoop implements Runnable {
         blocks.restoreFromNode(ledger);
         FleetTree tree = new FleetTree(head, ledger.blocks());
         Gap gap = tree.gapTo(now.head(), node);
-        boolean hasHead = tree.hasHead(now.head(), gap);
-        witness.saw(head, now.head(), hasHead, System.nanoTime());
-        if (hasHead) {
+        witness.saw(head, now.head(), tree.hasHead(now.head(), gap), System.nanoTime());
+        if (now.head().hash().equals(head.hash())) {
             fleet.alarm().end(head, () -> blocks.asPosted(head, ledger));
         }
         return switch (gap) {

@@ -41,7 +41,7 @@ final class NodeClient implements AutoCloseable {
 
     /** Providers refuse a method under codes that mean anything. */
     private static final Pattern NO_METHOD_WORDS = Pattern.compile(
-            "(?i)unsupported method|\\bmethod\\b.{0,60}\\bnot (found|supported|available|allowed|whitelisted)");
+            "(?i)unsupported method|\\bmethod( \\S+)?( is)? not (found|supported|available|allowed|whitelisted)");
 
     /** The specification's "Unknown block", and the code with which a node rejects a tag that it does not know. */
     private static final Set<Integer> NO_BLOCK_CODES = Set.of(-39001, -32602);

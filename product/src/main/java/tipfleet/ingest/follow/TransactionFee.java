@@ -20,7 +20,7 @@ record TransactionFee(BigInteger gasPrice, BigInteger total, BigInteger tip, Map
     private static final Address OPERATOR_FEE_VAULT = Address.parse("0x420000000000000000000000000000000000001b");
     private static final long GAS_PER_BLOB = 1 << 17;
 
-    private static final List<String> BLOB_FIELDS = List.of("blobGasUsed", "blobGasPrice");
+    private static final List<String> BLOB_FIELDS = List.of("blobGasPrice");
     private static final List<String> OP_STACK_FIELDS = List.of(
             "l1Fee",
             "l1GasPrice",
@@ -52,8 +52,7 @@ record TransactionFee(BigInteger gasPrice, BigInteger total, BigInteger tip, Map
         BigInteger total = gas.multiply(price);
         BigInteger tip = gas.multiply(price.subtract(baseFee).max(ZERO));
         if (type == TransactionType.BLOB) {
-            long blobGas =
-                    GAS_PER_BLOB * transaction.path("blobVersionedHashes").size();
+            long blobGas = blobGas(transaction);
             total = total.add(ReplyFields.quantity(receipt, "blobGasPrice").multiply(BigInteger.valueOf(blobGas)));
         }
         if (rules == ChainRules.ETHEREUM) {
@@ -66,6 +65,10 @@ record TransactionFee(BigInteger gasPrice, BigInteger total, BigInteger tip, Map
                 total.add(l1Fee).add(operatorFee),
                 tip,
                 Map.of(BASE_FEE_VAULT, gas.multiply(baseFee), L1_FEE_VAULT, l1Fee, OPERATOR_FEE_VAULT, operatorFee));
+    }
+
+    static long blobGas(JsonNode transaction) {
+        return GAS_PER_BLOB * transaction.path("blobVersionedHashes").size();
     }
 
     /** The members of a receipt that explain its fee, and that no root commits to. */

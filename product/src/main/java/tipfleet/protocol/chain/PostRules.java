@@ -87,6 +87,19 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         return edition > 0 && namesHead(chain, placement) && !onHeadsBranch;
     }
 
+    /**
+     * Whether the post of a block with an unknown parent says that the ledger has left the first block too. While no block
+     * is final, such a fork is not too deep for its height alone.
+     */
+    public boolean leavesFirstBlock(Chain chain, BlockInfo block, Placement placement) {
+        Chain.Root root = chain.root();
+        return edition > 0
+                && namesHead(chain, placement)
+                && root != null
+                && chain.settledCount() == 0
+                && block.height() - 2 <= root.height();
+    }
+
     /** Whether the post says that the ledger stands on the head. */
     public boolean confirmsHead(Chain chain, BlockInfo block, Placement placement) {
         return edition > 0 && namesHead(chain, placement) && chain.isHead(block.hash());

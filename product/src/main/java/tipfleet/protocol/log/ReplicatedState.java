@@ -149,7 +149,9 @@ public final class ReplicatedState {
             return new Outcome.NotRegistered(Verdict.TOO_FAR_AHEAD);
         }
         boolean known = verdict == Verdict.KNOWN;
-        if (verdict == Verdict.FORK_TOO_DEEP || (known && rules.isReturn(chain, register.block(), placement))) {
+        if (verdict == Verdict.FORK_TOO_DEEP
+                || (known && rules.isReturn(chain, register.block(), placement))
+                || (verdict == Verdict.UNKNOWN_PARENT && rules.leavesFirstBlock(chain, register.block(), placement))) {
             tooDeepFork = register.block();
         } else if (known && rules.confirmsHead(chain, register.block(), placement)) {
             tooDeepFork = null;

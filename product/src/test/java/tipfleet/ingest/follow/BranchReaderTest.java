@@ -23,6 +23,7 @@ import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
+import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
@@ -210,6 +211,16 @@ class BranchReaderTest {
         };
 
         assertThat(read(truth.hash())).isEqualTo(truth);
+    }
+
+    @Test
+    void aReceiptsBlobGasFollowsFromItsTransactionWhateverTheNodeSays() throws Exception {
+        receipt.put("blobGasUsed", "0x1");
+
+        Transaction published = read(seal()).transactions().getFirst();
+
+        assertThat(JSON.readTree(published.ethereum().array()).findValue("blobGasUsed"))
+                .isEqualTo(json("'0x20000'"));
     }
 
     @Test

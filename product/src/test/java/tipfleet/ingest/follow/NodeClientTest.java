@@ -1,6 +1,7 @@
 package tipfleet.ingest.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tipfleet.ingest.follow.ScriptedServer.json;
 
@@ -185,6 +186,15 @@ class NodeClientTest {
 
         assertThatThrownBy(() -> client.requireMethod(RpcCall.of("debug_x")))
                 .isInstanceOf(UnknownMethodException.class);
+    }
+
+    @Test
+    void aMissingBlockIsNoMissingMethod() {
+        server.script = (method, params) -> {
+            throw new RpcError(-32000, "method debug_x: block not found");
+        };
+
+        assertThatCode(() -> client.requireMethod(RpcCall.of("debug_x"))).doesNotThrowAnyException();
     }
 
     @Test

@@ -168,6 +168,19 @@ class PostHistoryTest {
     }
 
     @Test
+    void aBranchWithoutTheFirstBlockRaisesTheAlarmOnlyIfItIsToReplaceTheHead() {
+        Placement fromHead = Placement.HEAD.onlyAfter(serveLine(3).getLast().hash());
+        BlockInfo childOfRival = blocks.childOf(blocks.block(10, ZERO));
+        post(childOfRival, Placement.HEAD);
+        post(blocks.childOf(childOfRival), fromHead);
+        assertThat(state.tooDeepFork()).isNull();
+
+        assertThat(post(childOfRival, fromHead)).isEqualTo(Verdict.UNKNOWN_PARENT);
+
+        assertThat(state.tooDeepFork()).isEqualTo(childOfRival);
+    }
+
+    @Test
     void theTipFollowsAReturnToAnAbandonedBlock() {
         BlockInfo first = serveLine(1).getFirst();
         BlockInfo left = serve(blocks.childOf(first), Placement.HEAD);
