@@ -64,6 +64,8 @@ final class ModelNode implements Cloneable {
     int answered;
     /** One bit for each leader that has its acknowledgement of an entry that is not yet committed. */
     int acknowledged;
+    /** The same for a choice that is not yet started, where the start may depend on every node's. */
+    int synced;
     /** Whether it has told the rejoining node that it runs in that generation, in no higher term. */
     boolean vouched;
     /** One bit for each reply that it gave, of those whose proof would be owed. */
@@ -112,6 +114,7 @@ final class ModelNode implements Cloneable {
                 copy.bits(),
                 small,
                 bound,
+                synced,
                 granted,
                 said & possibleReplies & ~owedAlready,
                 saidStale & possibleReplies);

@@ -479,6 +479,7 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
                 follower.wentBack = false;
                 boolean open = leader.progress == Progress.APPENDED;
                 follower.acknowledged |= open && !commitsServe() ? leader.leaderBit() : 0;
+                follower.synced |= needsEveryNode() && log.started() != log.chosen() ? leader.leaderBit() : 0;
                 int stored = commitsServe()
                         ? s.count(node -> node.follows(leader.generation, leader.term)
                                 && node.disk.log().equals(log))
@@ -588,7 +589,7 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
             case TWO_COMMITS -> {
                 boolean recorded = !putsInFlight.contains(log);
                 String what = tip(log.chosen()) + (recorded ? "" : ", without its record");
-                if (log.started() != log.chosen()) {
+                if (log.started() != log.chosen() && (recorded || mayStartUnrecorded(leader))) {
                     RecoveryModel s = copy();
                     ModelLog start = log.then(log.chosen(), log.chosen(), recorded && !owesAll());
                     s.append(i, start);
@@ -630,6 +631,14 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
         }
     }
 
+    /** Acknowledgements count from different moments, and even if their giver's disk has gone back since. */
+    private boolean mayStartUnrecorded(ModelNode leader) {
+        int missing = nodes.length - 1 - count(node -> (node.synced & leader.leaderBit()) != 0);
+        return !needsEveryNode()
+                || missing <= (has(Flaw.ALL_BUT_ONE_SUFFICE) ? 1 : 0)
+                || (has(Flaw.SEED_STARTS_AT_ONCE) && leader.disk.log().started() == 0);
+    }
+
     private void put(ModelLog log) {
         if (!isNeedless(log)) {
             putsInFlight = with(putsInFlight, log);
@@ -661,6 +670,7 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
     /** Drops all that the node has in memory, but for its lease. */
     private ModelNode stop(int i) {
         dropAcknowledgements(i);
+        dropSyncs(i);
         for (int j = 0; nodes[i].role == Role.FOUNDER && j < nodes.length; j++) {
             edit(j).answered &= ~(1 << nodes[i].generation);
         }
@@ -683,6 +693,7 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
 
     private ModelNode follow(int i, int term, ModelLog log) {
         dropAcknowledgements(i);
+        dropSyncs(i);
         ModelNode node = edit(i);
         node.role = Role.FOLLOWER;
         node.term = term;
@@ -704,7 +715,19 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
         }
     }
 
+    private void dropSyncs(int leader) {
+        for (int j = 0; nodes[leader].role == Role.LEADER && j < nodes.length; j++) {
+            if (nodes[j].synced != 0) {
+                edit(j).synced &= ~nodes[leader].leaderBit();
+            }
+        }
+    }
+
     // What each kind of faults assumes.
+
+    private boolean needsEveryNode() {
+        return setup.faults() == Faults.MINORITY_OLD_ALL_OWED;
+    }
 
     private boolean mayGoOnWithArchive(int answers) {
         return answers >= (allAnswer() ? nodes.length : majority());
@@ -724,7 +747,7 @@ final class RecoveryModel implements StateExplorer.State<RecoveryModel>, Cloneab
                 || allAnswer()
                 || (replicaAnswers() && commitsServe())
                 || has(Flaw.OWED_BEFORE_A_REPLICA_KNOWS)
-                || setup.faults() == Faults.MINORITY_OLD_ALL_OWED;
+                || needsEveryNode();
     }
 
     private boolean commitsServe() {

@@ -10,7 +10,10 @@ record RecoverySetup(Faults faults, Order order, Flaw flaw, Reads reads, Bounds 
         MINORITY_OLD,
         /** The same disks. Every node answers each founder, and every tip is owed. */
         MINORITY_OLD_ALL_ANSWER,
-        /** The same disks, and every tip is owed although nodes may be silent. No rule can pass. */
+        /**
+         * The same disks, and every tip is owed although nodes may be silent. So here a tip starts without its record only if
+         * every node has synced the choice. The other rows leave that out, as a leader of 0.5.0 does.
+         */
         MINORITY_OLD_ALL_OWED,
         /** Any disks go back. The archive answers each founder, and every tip that was recorded in time is owed. */
         ANY_OLD,
@@ -73,6 +76,10 @@ record RecoverySetup(Faults faults, Order order, Flaw flaw, Reads reads, Bounds 
         SEED_TAKES_NEW_POSITION,
         SEED_KEEPS_STARTED_TIP,
         REPLICAS_IGNORED,
+        /** A tip starts without its record when all nodes but one have synced the choice. */
+        ALL_BUT_ONE_SUFFICE,
+        /** A generation starts its seed's last choice without a record, and without every node. */
+        SEED_STARTS_AT_ONCE,
         /** Not a rule but a wider claim: with any disks old, a tip is owed even if no replica has heard of it. */
         OWED_BEFORE_A_REPLICA_KNOWS
     }

@@ -44,6 +44,20 @@ class ModelCheckTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void generationsThatRunSideBySideAndRestores(RivalsModel.Flaw flaw) {
+        List<RivalsModel.Faults> all = switch (flaw) {
+            case NONE -> List.of(RivalsModel.Faults.values());
+            case NUMBER_FROM_CLAIMS -> List.of(RivalsModel.Faults.RESTORE);
+            case UNRECORDED_ON_A_MAJORITY -> List.of(RivalsModel.Faults.FEW_TWINS);
+            default -> List.of(RivalsModel.Faults.ANY_TWINS);
+        };
+        for (RivalsModel.Faults faults : all) {
+            check("rivals, " + faults + ", " + flaw, flaw == RivalsModel.Flaw.NONE, new RivalsModel(faults, flaw, FULL ? 3 : 2));
+        }
+    }
+
     @Nested
     class Leases {
         private static final int TICKS = FULL ? 2 : 1;
@@ -91,7 +105,7 @@ class ModelCheckTest {
         private static final Bounds BACKUP = new Bounds(3, 1, 1, 1, 1, false);
 
         @ParameterizedTest
-        @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
+        @EnumSource
         void losesNoOwedTip(Faults faults) {
             holds(faults, Reads.COMMITS, TWO_FOUNDINGS);
             if (FULL) {
@@ -101,7 +115,7 @@ class ModelCheckTest {
         }
 
         @ParameterizedTest
-        @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
+        @EnumSource
         void letsNoPollProveAnOlderTip(Faults faults) {
             holds(faults, Reads.POLLS, SLOW_REJOINS);
             if (FULL) {
@@ -114,7 +128,7 @@ class ModelCheckTest {
         }
 
         @ParameterizedTest
-        @EnumSource(mode = EXCLUDE, names = "MINORITY_OLD_ALL_OWED")
+        @EnumSource
         void letsNoLeaseOutliveItsTip(Faults faults) {
             holds(
                     faults,
@@ -123,14 +137,6 @@ class ModelCheckTest {
             if (FULL && faults == Faults.INTACT_DISKS) {
                 holds(faults, Reads.LEASES, TWO_FOUNDINGS, TWO_BLOCKS, TWO_TERMS);
             }
-        }
-
-        @Test
-        void cannotKeepATipThatOnlySilentNodesKnow() {
-            run(
-                    false,
-                    new RecoverySetup(
-                            Faults.MINORITY_OLD_ALL_OWED, Order.TWO_COMMITS, Flaw.NONE, Reads.COMMITS, TWO_FOUNDINGS));
         }
 
         @Test
@@ -159,6 +165,7 @@ class ModelCheckTest {
                         RESTART_ENDS_LEASES,
                         CLAIM_ENDS_LEASES -> Faults.INTACT_DISKS;
                 case PEERS_REPLACE_ARCHIVE -> Faults.ANY_OLD;
+                case ALL_BUT_ONE_SUFFICE, SEED_STARTS_AT_ONCE -> Faults.MINORITY_OLD_ALL_OWED;
                 case REPLICAS_IGNORED, OWED_BEFORE_A_REPLICA_KNOWS -> Faults.ANY_OLD_REPLICA_ANSWERS;
                 default -> Faults.MINORITY_OLD;
             };
