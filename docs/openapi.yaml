@@ -378,6 +378,7 @@ paths:
               properties:
                 seat: {type: string}
                 address: {type: string, description: 'HOST:PORT'}
+                force: {type: boolean, description: 'The old process is dead. Without it, the call needs a leader and the archive.'}
       responses:
         '200':
           description: The move that this node recorded.
@@ -385,6 +386,7 @@ paths:
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
 
   /v1/restore:
     post:

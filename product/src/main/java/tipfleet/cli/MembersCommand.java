@@ -1,5 +1,6 @@
 package tipfleet.cli;
 
+import picocli.CommandLine.Option;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,9 +38,15 @@ final class MembersCommand implements Callable<Integer> {
         @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The new node, with its --port.")
         private Endpoint address;
 
+        @Option(
+                names = "--force",
+                description = "Replace it although the coordinator has no leader, or the archive is away. Only if the old"
+                        + " process is dead: one that is merely cut off may go on giving older answers.")
+        private boolean force;
+
         @Override
         public Integer call() throws IOException, InterruptedException {
-            fleet.run(admin -> admin.replace(new AdminClient.Replacement(seat, address.toString())));
+            fleet.run(admin -> admin.replace(new AdminClient.Replacement(seat, address.toString(), force)));
             System.out.printf(
                     "%1$s is now the node at %2$s. If it is not running yet, start it with --id %1$s, an empty data folder and no --create.%n"
                             + "No other node's settings need to change. Never start the old process again.%n",

@@ -45,7 +45,8 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
                 thread(Runnable::run),
                 (peer, envelope) -> peers.getOrDefault(peer, _ -> {}).send(envelope),
                 new Random(scheduler.random.nextLong()),
-                () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(scheduler.now()));
+                () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(scheduler.now()),
+ () -> false);
         try {
             replication = new Replication(new Group(name, seats), host, this);
         } catch (IOException e) {

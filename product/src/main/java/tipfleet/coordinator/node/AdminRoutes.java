@@ -1,5 +1,8 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.runtime.control.Move;
+import java.util.List;
 import static tipfleet.runtime.net.CredentialRole.COORDINATOR;
 import static tipfleet.runtime.net.CredentialRole.MONITOR;
 import static tipfleet.runtime.net.CredentialRole.OPERATOR;
@@ -42,11 +45,13 @@ final class AdminRoutes {
     private final CoordinatorHost host;
     private final RaftMember member;
     private final MoveRegister moves;
+    private final ArchivedMoves archivedMoves;
     private final FleetReporter reporter;
     private final ApiClient api;
     private final Archive archive;
 
-    AdminRoutes(CoordinatorHost host, MoveRegister moves, FleetReporter reporter, ApiClient api, Archive archive) {
+    AdminRoutes(CoordinatorHost host, MoveRegister moves, ArchivedMoves archivedMoves, FleetReporter reporter, ApiClient api, Archive archive) {
+        this.archivedMoves = archivedMoves;
         this.archive = archive;
         this.host = host;
         this.member = host.member();
@@ -108,10 +113,30 @@ final class AdminRoutes {
     private void replace(ApiCall call) throws IOException {
         Replacement replacement = required("the body", call.json(Replacement.class));
         String seat = knownSeat(replacement.seat());
+        Move move;
         try {
-            call.respondJson(200, moves.move(seat, Endpoint.parse(required("address", replacement.address()))));
+            move = moves.draft(seat, Endpoint.parse(required("address", replacement.address())));
         } catch (IllegalArgumentException e) {
             throw ApiException.badRequest("address: " + e.getMessage());
+        }
+        if (!Boolean.TRUE.equals(replacement.force())) {
+            fenceOut(move);
+        }
+        moves.learn(List.of(move));
+        call.respondJson(200, move);
+    }
+
+    /** The old process may be alive. A quorum keeps it out of this generation, and the archive out of any later one. */
+    private void fenceOut(Move move) {
+        String remedy = ". If the old process of " + move.seat() + " is dead and will stay so, use --force";
+        if (member.leader().isEmpty()) {
+            throw new ApiException(
+                    503, "no_leader", "this node knows no leader, so the silent nodes may be serving behind a partition" + remedy);
+        }
+        try {
+            archivedMoves.store(move);
+        } catch (ArchiveAwayException e) {
+            throw new ApiException(503, "archive_away", "the archive cannot store the move: " + e.getMessage() + remedy);
         }
     }
 
@@ -119,6 +144,7 @@ final class AdminRoutes {
         LOG.warn("an operator has asked for a restore from the archive");
         if (member.status().role() == MemberStatus.Role.BLANK) {
             CopiedArchive.trimToNewestRecord(archive);
+            archivedMoves.forgetUnknown();
         }
         member.restore();
         call.respondJson(200, Map.of());

@@ -47,12 +47,23 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     private final ObjectStore archive;
     private final Executor blocking;
+    private final Precondition beforeClaim;
     private final LogPager pager;
     private final AtomicLong writes = new AtomicLong();
     private final AtomicBoolean collecting = new AtomicBoolean();
 
+    /** A check that may block, and throws if it fails. */
+    interface Precondition {
+        void require() throws IOException;
+    }
+
     /** @param blocking runs each call to the archive, without making one wait for another */
     public ArchiveRecords(ObjectStore archive, Executor blocking) {
+        this(archive, blocking, () -> {});
+    }
+
+    ArchiveRecords(ObjectStore archive, Executor blocking, Precondition beforeClaim) {
+        this.beforeClaim = beforeClaim;
         this.archive = archive;
         this.blocking = blocking;
         pager = new LogPager(archive);
@@ -60,15 +71,19 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     @Override
     public CompletableFuture<?> writeClaim(Generation claim) {
-        return call(() -> put(key(claim), CLAIM_FORMAT));
+        return call(() -> {
+            beforeClaim.require();
+            return put(key(claim), CLAIM_FORMAT);
+        });
     }
 
     @Override
-    public CompletableFuture<?> writeRecord(Checkpoint record) {
-        return call(() -> putWithPages(record)).thenRun(() -> {
+    public CompletableFuture<Integer> writeRecord(Checkpoint record) {
+        return call(() -> putWithPages(record)).thenApply(highestClaim -> {
             if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0 && collecting.compareAndSet(false, true)) {
                 blocking.execute(this::collect);
             }
+ return highestClaim;
         });
     }
 
@@ -83,10 +98,14 @@ public final class ArchiveRecords implements RecoveryArchive {
         return record == null ? null : StateEncoding.snapshot(record.state()).chain();
     }
 
-    private String putWithPages(Checkpoint record) throws IOException {
-        String key = put(key(record.position()), ChecksummedFrames.frame(RECORD_FORMAT, CODEC.encode(record)));
-        pager.writePagesOf(record);
-        return key;
+    /** A generation that has been outbid writes no pages, since its successor may have other entries. */
+    private int putWithPages(Checkpoint record) throws IOException {
+        put(key(record.position()), ChecksummedFrames.frame(RECORD_FORMAT, CODEC.encode(record)));
+        int highestClaim = highestRival(null);
+        if (highestClaim <= record.position().generation()) {
+            pager.writePagesOf(record);
+        }
+        return highestClaim;
     }
 
     private String put(String key, byte[] content) throws IOException {
@@ -94,10 +113,10 @@ public final class ArchiveRecords implements RecoveryArchive {
         return key;
     }
 
-    private int highestRival(Generation own) throws IOException {
+    private int highestRival(@Nullable Generation own) throws IOException {
         return archive.list(ArchiveKeys.CLAIMS, null, 2, TIMEOUT).stream()
                 .map(StoredObject::key)
-                .filter(key -> !key.equals(key(own)))
+                .filter(key -> own == null || !key.equals(key(own)))
                 .mapToInt(key -> Math.toIntExact(ArchiveKeys.claimGeneration(key)))
                 .max()
                 .orElse(0);

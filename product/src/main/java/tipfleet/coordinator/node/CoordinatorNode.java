@@ -77,17 +77,19 @@ public final class CoordinatorNode implements AutoCloseable {
         EventLoopGroup fleetLoops = stoppedAtClose(SpillingLoops.create("fleet", counters.openLinks::sum));
         EventLoop fleetLoop = fleetLoops.next();
 
+        ArchivedMoves archivedMoves = resources.add(new ArchivedMoves(archive, moves));
         PeerLinks peers = new PeerLinks(network, peerLoop, group, moves);
         DiskLogFile log = new DiskLogFile(data.resolve(LOG_FILE));
         RaftMember.upgrade(log, LogMigration::replay);
         RaftMember.Host raft = new RaftMember.Host(
                 log,
-                new ArchiveRecords(archive, Thread::startVirtualThread),
+                new ArchiveRecords(archive, Thread::startVirtualThread, archivedMoves::requireKnown),
                 logThread,
                 new ExecutorThread(peerLoop),
                 peers::send,
                 new Random(),
-                InstantSource.system());
+                InstantSource.system(),
+ peers::holdsMovedSeat);
         TipPolls polls = resources.add(TipPolls.start(network, fleetLoop, settings.seats()));
         CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, polls, settings, group, raft, counters);
         member = host.member();
@@ -99,13 +101,14 @@ public final class CoordinatorNode implements AutoCloseable {
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, counters, host.leases());
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
-        new AdminRoutes(host, moves, reporter, api, archive)
+        new AdminRoutes(host, moves, archivedMoves, reporter, api, archive)
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics));
         StatusPage.addTo(admin);
 
         resources.add(network.listen(fleetLoops, Ports.internal(settings.port()), links.offers()));
         peers.start(member, settings.port(), resources);
         host.start();
+        archivedMoves.start();
         admin.start();
         // Not at low priority: on a busy core it would starve while holding class-loading locks that the others need.
         Thread.ofPlatform().daemon().name("rehearsal").start(LeaderWarmUp::run);
@@ -177,8 +180,8 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private String moveAdvice(Endpoint seat, Endpoint own) {
         return ("the other nodes look for %1$s at %2$s, and do not find this process there. If it replaces that one, make"
-                        + " sure that the old one is stopped, and run `tipfleet members replace %1$s %3$s`. No other"
-                        + " node's settings need to change")
+                        + " sure that the old one is stopped, and run `tipfleet members replace %1$s %3$s`, with --force"
+                        + " if the coordinator has no leader. No other node's settings need to change")
                 .formatted(member.group().self(), seat, own);
     }
 

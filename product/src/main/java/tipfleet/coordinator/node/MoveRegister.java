@@ -23,9 +23,6 @@ import tools.jackson.core.JacksonException;
  */
 final class MoveRegister {
     private static final Logger LOG = LoggerFactory.getLogger(MoveRegister.class);
-    private static final int VERSION = 1;
-
-    record Stored(int version, List<Move> moves) {}
 
     private final Path file;
     private final AddressBook book;
@@ -48,8 +45,11 @@ final class MoveRegister {
         listeners.add(listener);
     }
 
-    /** Throws {@link IllegalArgumentException} if another seat has that address. */
-    synchronized Move move(String seat, Endpoint to) {
+    /**
+     * The move that would give the seat to that address. It is numbered by the date, so that it also outranks moves which
+     * every node has forgotten. Throws {@link IllegalArgumentException} if another seat has that address.
+     */
+    synchronized Move draft(String seat, Endpoint to) {
         for (String other : book.seats()) {
             if (!other.equals(seat) && book.endpoint(other).equals(to)) {
                 throw new IllegalArgumentException(to + " is the address of " + other);
@@ -57,18 +57,16 @@ final class MoveRegister {
         }
         long generation =
                 book.moves().stream().mapToLong(Move::generation).max().orElse(0) + 1;
-        Move move = new Move(seat, generation, Seats.requireNodeAddress(to));
-        learn(List.of(move));
-        return move;
+        return new Move(seat, Math.max(generation, System.currentTimeMillis()), Seats.requireNodeAddress(to));
     }
 
-    /** Waits for the disk if there is news, which is once for each replacement. */
-    synchronized void learn(List<Move> moves) {
+    /** Returns whether any was news, as it is once for each replacement. It then waits for the disk. */
+    synchronized boolean learn(List<Move> moves) {
         if (!book.learn(moves)) {
-            return;
+            return false;
         }
         try {
-            DurableFiles.write(file, Mappers.JSON.writeValueAsBytes(new Stored(VERSION, book.moves())));
+            DurableFiles.write(file, StoredMoves.encode(book.moves()));
         } catch (IOException e) {
             LOG.warn(
                     "cannot store {}, so after a restart the other nodes must say who was replaced: {}",
@@ -77,18 +75,13 @@ final class MoveRegister {
         }
         book.moves().forEach(move -> LOG.info("{} is now the node at {}", move.seat(), move.endpoint()));
         listeners.forEach(Runnable::run);
+        return true;
     }
 
     private static List<Move> read(Path file) throws IOException {
-        try {
-            Stored stored = Mappers.JSON.readValue(Files.readAllBytes(file), Stored.class);
-            if (stored.version() != VERSION) {
-                throw new SetupException(file + " has version " + stored.version() + "; this release reads " + VERSION);
-            }
-            return stored.moves();
-        } catch (JacksonException | IllegalArgumentException e) {
-            LOG.warn("{} is damaged; the other nodes will say who has been replaced", file);
+        return StoredMoves.decode(Files.readAllBytes(file)).orElseGet(() -> {
+            LOG.warn("{} is damaged; the other nodes or the archive will say who has been replaced", file);
             return List.of();
-        }
+        });
     }
 }

@@ -66,8 +66,10 @@ final class PeerLinks {
     private final AddressBook book;
     private final Map<String, Link<Up>> outgoing = new ConcurrentHashMap<>();
 
-    /** The process at each seat's address. It outlives the link, so that a cut in one direction leaves the other. */
-    private final Map<String, Long> seated = new HashMap<>();
+    private record Seated(Endpoint address, long process) {}
+
+    /** The process last found for each seat. It outlives the link, so that a cut in one direction leaves the other. */
+    private final Map<String, Seated> seated = new HashMap<>();
 
     /** Where each peer that ignores this process looks for its seat. */
     private final Map<String, Endpoint> ignoredBy = new ConcurrentHashMap<>();
@@ -90,8 +92,9 @@ final class PeerLinks {
                         loop,
                         new Endpoint(node.host(), Ports.relay(node.port())),
                         SERVICE,
-                        new Outgoing(seat, member))));
+                        new Outgoing(seat, node, member))));
         register.onChange(() -> {
+            member.seatMoved();
             dialers.refresh();
             loop.execute(incoming::greetAll);
         });
@@ -111,11 +114,18 @@ final class PeerLinks {
         return ignoredBy.values().stream().findAny();
     }
 
+    /** See {@link RaftMember.Host}. Safe for any thread. */
+    boolean holdsMovedSeat() {
+        return ignoredBy.isEmpty() && book.moves().stream().anyMatch(move -> move.seat().equals(self.group().self()));
+    }
+
     private final class Outgoing implements LinkHandler<Greeting, Up> {
         private final String seat;
+        private final Endpoint address;
         private final RaftMember member;
 
-        Outgoing(String seat, RaftMember member) {
+        Outgoing(String seat, Endpoint address, RaftMember member) {
+            this.address = address;
             this.seat = seat;
             this.member = member;
         }
@@ -128,10 +138,13 @@ final class PeerLinks {
 
         @Override
         public void received(Link<Up> link, Greeting greeting) {
-            seated.put(seat, greeting.process());
-            ignoredBy.compute(seat, (_, _) -> greeting.seatIsAt());
             register.learn(greeting.moves());
-            member.learn(greeting.numbers());
+            // The moves may have said that this is a replaced host, whose start number would stop its replacement.
+            if (address.equals(book.endpoint(seat))) {
+                seated.put(seat, new Seated(address, greeting.process()));
+                ignoredBy.compute(seat, (_, _) -> greeting.seatIsAt());
+                member.learn(greeting.numbers());
+            }
         }
 
         @Override
@@ -202,7 +215,8 @@ final class PeerLinks {
         }
 
         private boolean isSeated(Introduction peer) {
-            return Long.valueOf(peer.process()).equals(seated.get(peer.group().self()));
+            String seat = peer.group().self();
+            return new Seated(book.endpoint(seat), peer.process()).equals(seated.get(seat));
         }
     }
 }

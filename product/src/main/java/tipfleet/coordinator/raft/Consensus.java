@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.microraft.RaftEndpoint;
@@ -46,6 +47,7 @@ final class Consensus implements Transport, StateMachine {
     private final RaftNode node;
     private final TaskThread thread;
     private final Consumer<IOException> onDiskFailure;
+    private final IntConsumer onOutbid;
     private final Probes probes;
     private final VoteCounter votes;
     private final VoteBackoff voteBackoff;
@@ -62,7 +64,9 @@ final class Consensus implements Transport, StateMachine {
      */
     private @Nullable Position awaited;
 
-    Consensus(MemberContext member, Generation generation, DurableLog log, Consumer<IOException> onDiskFailure) {
+    /** @param onOutbid is told that the archive has this higher claim, so the generation must start no more tips */
+    Consensus(MemberContext member, Generation generation, DurableLog log, Consumer<IOException> onDiskFailure, IntConsumer onOutbid) {
+        this.onOutbid = onOutbid;
         Random random = member.host().random();
         this.onDiskFailure = onDiskFailure;
         this.group = member.group();
@@ -252,7 +256,7 @@ final class Consensus implements Transport, StateMachine {
     private void lead() {
         long term = Terms.of(generation.number(), term());
         leadership = new Leadership(term(), node, listener::failed);
-        records = new StateRecorder(archive, thread, this::committed, number -> listener.recordWritten(term, number));
+        records = new StateRecorder(archive, thread, this::committed, number -> listener.recordWritten(term, number), onOutbid);
         listener.elected(term);
     }
 

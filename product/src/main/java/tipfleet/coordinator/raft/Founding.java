@@ -19,9 +19,10 @@ import tipfleet.protocol.Terms;
  * One attempt to found a generation. Owned by the log's thread.
  *
  * <ol>
- *   <li>The founder <em>claims</em> a number, at every member and in the archive. A member that accepts stores the
+ *   <li>The founder <em>claims</em> a number at every member. A member that accepts stores the
  *       number, stops Raft, and answers with its state and a new nonce.
- *   <li>Once a majority has stopped, the other members and the replicas get two seconds to send theirs.
+ *   <li>Once a majority has stopped, it stores the claim in the archive. That ends any lower generation, so a claim
+ *       that most members ignore must not get there. The other members and the replicas get two seconds to send their states.
  *   <li>Then the founder lists the archive. Any earlier would be too early: the old generation could record and serve
  *       another tip before it stopped, and the members that knew it could then go back to old disks.
  *   <li>The newest state of all is the <em>seed</em>.
@@ -204,7 +205,7 @@ final class Founding {
     }
 
     private void callArchive(boolean gathered, long now) {
-        if (archiveBusy || listing != null || now < archiveRetryAtNanos) {
+        if (majorityAtNanos.isEmpty() || archiveBusy || listing != null || now < archiveRetryAtNanos) {
             return;
         }
         RecoveryArchive archive = member.host().archive();

@@ -26,7 +26,7 @@ import tipfleet.runtime.os.Release;
  *
  * <pre>
  * start --> {@link Recovery} -- it rejoins, or joins a new generation --> {@link Consensus}
- *              ^-- a claim while it has no leader; a higher generation; a failed write --'
+ *              ^-- a claim by its leader, or while it has none; a higher generation; a failed write
  * </pre>
  *
  * <p>After a write has failed, as on a full disk, nobody knows what the file holds. That is what recovery is for, so the
@@ -125,6 +125,19 @@ final class MemberLifecycle {
         }
     }
 
+    /** Answers that a founding has gathered may be from the seat's old process. */
+    void seatMoved() {
+        if (recovery != null) {
+            recovery.abandon("a node has been replaced");
+        }
+    }
+
+    /** The leader ends its own generation, and founds the next. */
+    void foundAbove(int number, String reason) {
+        step(() -> leave(reason).claimAbove(number));
+        announce();
+    }
+
     /** Acts on start numbers that were learnt, or on the archive's reply. */
     void advance() {
         step(() -> {});
@@ -164,7 +177,7 @@ final class MemberLifecycle {
                 leave(peer + " runs in the later generation "
                         + other.generation().number());
             case Claim claim
-            when running.leader() == null && claim.generation().number() > log.claim() ->
+            when (running.leader() == null || peer.equals(running.leader())) && claim.generation().number() > log.claim() ->
                 leave(peer + " claims generation " + claim.generation().number());
             case Inquiry inquiry -> asked(running, peer, inquiry);
             case PeerMessage.Raft message
@@ -209,17 +222,18 @@ final class MemberLifecycle {
         obstacle = null;
         hasRun = true;
         invitations = entrance.invitations();
-        Consensus running = new Consensus(member, entrance.generation(), log, this::stepAside);
+        Consensus running = new Consensus(member, entrance.generation(), log, this::stepAside, claim -> foundAbove(claim, "the archive has a claim of generation " + claim));
         running.start();
         consensus = running;
         invitations.forEach(member.sender()::send);
         announce();
     }
 
-    private void leave(String reason) {
+    private Recovery leave(String reason) {
         LOG.info("leaving generation {}, since {}", log.generation(), reason);
         stop();
         recovery = newRecovery();
+        return recovery;
     }
 
     private void stop() {
@@ -232,10 +246,13 @@ final class MemberLifecycle {
         }
     }
 
-    /** A process that has never voted can become the later one. One that has may have been replaced for good reason. */
+    /**
+     * A process that has never voted can become the later one, as can one that an operator has given the seat: its
+     * predecessor's host has merely booted again. Any other may have been replaced for good reason.
+     */
     private void outranked() {
         stop();
-        if (!hasRun) {
+        if (!hasRun || member.host().holdsMovedSeat().getAsBoolean()) {
             member.numbers().takeNewNumber();
             recovery = diskTrouble == null ? newRecovery() : null;
             return;

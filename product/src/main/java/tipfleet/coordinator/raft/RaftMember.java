@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -41,7 +42,8 @@ public final class RaftMember {
      * @param pulseThread must never block
      * @param network sends to a peer without blocking, from any thread; it may lose messages
      * @param random must differ between starts
-     * @param calendar is read once for each start number, and may be wrong
+     * @param calendar is read once for each start number and each claim, and may be wrong
+     * @param holdsMovedSeat whether an operator has moved this member's seat, and no peer looks for it elsewhere than here
      */
     public record Host(
             LogFile file,
@@ -50,7 +52,8 @@ public final class RaftMember {
             TaskThread pulseThread,
             BiConsumer<String, Envelope> network,
             Random random,
-            InstantSource calendar) {}
+            InstantSource calendar,
+            BooleanSupplier holdsMovedSeat) {}
 
     private final Group group;
     private final Host host;
@@ -124,6 +127,11 @@ public final class RaftMember {
     /** For a minute, lets this member found a generation from the archive although no member has a log. */
     public void restore() {
         host.logThread().execute(lifecycle::restore);
+    }
+
+    /** A seat is at another address than this member thought. */
+    public void seatMoved() {
+        host.logThread().execute(lifecycle::seatMoved);
     }
 
     public StartNumbers startNumbers() {

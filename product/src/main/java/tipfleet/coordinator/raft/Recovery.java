@@ -90,6 +90,22 @@ final class Recovery {
         member.sender().broadcast(rejoin.inquiry());
     }
 
+    /** Begins a founding at once. */
+    void claimAbove(int number) throws IOException {
+        highestNumberHeard = Math.max(highestNumberHeard, number);
+        claim();
+    }
+
+    /** Gives up the founding that this member has begun, if any. */
+    void abandon(String reason) {
+        if (founding != null) {
+            lastFailure = "it could not found generation " + founding.generation().number() + ": " + reason;
+            LOG.warn("{}", lastFailure);
+            founding = null;
+            timer.holdOffUntil(member.nanos() + TURN_OF_OTHERS_NANOS);
+        }
+    }
+
     void offered(ReplicaChain chain) {
         if (founding != null) {
             founding.offered(chain);
@@ -126,16 +142,8 @@ final class Recovery {
         Generation generation = attempt.generation();
         switch (attempt.advance(restoring.getAsBoolean())) {
             case Founding.Pending _ -> {}
-            case Founding.Outbid(int number) -> {
-                highestNumberHeard = Math.max(highestNumberHeard, number);
-                claim();
-            }
-            case Founding.Abandoned(String reason) -> {
-                lastFailure = "it could not found generation " + generation.number() + ": " + reason;
-                LOG.warn("{}", lastFailure);
-                founding = null;
-                timer.holdOffUntil(member.nanos() + TURN_OF_OTHERS_NANOS);
-            }
+            case Founding.Outbid(int number) -> claimAbove(number);
+            case Founding.Abandoned(String reason) -> abandon(reason);
             case Founding.Seeded seeded -> {
                 log.seed(generation.number(), seeded.seed());
                 LOG.info("founded generation {} from {}, at {}", generation.number(), seeded.source(), log.position());
@@ -148,7 +156,7 @@ final class Recovery {
     private void claim() throws IOException {
         int highest =
                 heard().values().stream().mapToInt(MemberStatus::claim).max().orElse(0);
-        int number = Math.max(Math.max(highest, highestNumberHeard), log.claim()) + 1;
+        int number = Generation.numberAbove(Math.max(Math.max(highest, highestNumberHeard), log.claim()), member.host().calendar().instant());
         Generation generation = new Generation(number, member.host().random().nextLong());
         stopFor(generation);
         LOG.info("claiming generation {}", number);

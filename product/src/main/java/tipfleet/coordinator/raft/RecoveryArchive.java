@@ -15,7 +15,11 @@ public interface RecoveryArchive {
 
     CompletableFuture<?> writeClaim(Generation claim);
 
-    CompletableFuture<?> writeRecord(Checkpoint record);
+    /**
+     * Stores the record, then lists the claims, and gives the highest number among them. A founder stores its claim and then
+     * lists the records. So either it finds this record, or this call finds its claim.
+     */
+    CompletableFuture<Integer> writeRecord(Checkpoint record);
 
     /** Sees every write that finished before this call. */
     CompletableFuture<Listing> list(Generation ownClaim, LogPosition have);

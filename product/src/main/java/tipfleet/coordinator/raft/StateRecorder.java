@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.LongConsumer;
@@ -13,6 +14,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One write is under way at a time, and each takes the newest committed state. So an archive that is slow or away
  * builds no queue, and is up to date one write after it returns.
+ *
+ * <p>A record counts only if the archive has no higher claim. Say B and C are replaced, and their old hosts boot and found
+ * generation 3 while generation 2 runs on. Every later record of 2 ranks below those of 3, so the next founding would lose it.
  */
 final class StateRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(StateRecorder.class);
@@ -22,13 +26,16 @@ final class StateRecorder {
     private final TaskThread thread;
     private final Supplier<Checkpoint> committed;
     private final LongConsumer onWritten;
+    private final IntConsumer onOutbid;
     private long wanted;
     private long written;
     private boolean busy;
     private boolean stopped;
     private @Nullable String trouble;
 
-    StateRecorder(RecoveryArchive archive, TaskThread thread, Supplier<Checkpoint> committed, LongConsumer onWritten) {
+    /** @param onOutbid is given the higher claim, and no record follows */
+    StateRecorder(RecoveryArchive archive, TaskThread thread, Supplier<Checkpoint> committed, LongConsumer onWritten, IntConsumer onOutbid) {
+        this.onOutbid = onOutbid;
         this.archive = archive;
         this.thread = thread;
         this.committed = committed;
@@ -57,7 +64,18 @@ final class StateRecorder {
         }
         busy = true;
         long number = wanted;
-        ArchiveCall.then(archive.writeRecord(committed.get()), thread, _ -> succeeded(number), this::failed);
+        Checkpoint record = committed.get();
+        ArchiveCall.then(
+                archive.writeRecord(record),
+                thread,
+                highestClaim -> {
+                    if (highestClaim <= record.position().generation()) {
+                        succeeded(number);
+                    } else if (!stopped) {
+                        onOutbid.accept(highestClaim);
+                    }
+                },
+                this::failed);
     }
 
     private void succeeded(long number) {

@@ -1,5 +1,6 @@
 package tipfleet.runtime.control;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -101,6 +102,6 @@ public final class AdminClient {
     /** The body of {@code POST /v1/drain}. */
     public record Drain(String replica, Boolean drained) {}
 
-    /** The body of {@code POST /v1/members/replace}. */
-    public record Replacement(String seat, String address) {}
+    /** The body of {@code POST /v1/members/replace}. With {@code force}, it needs neither a leader nor the archive. */
+    public record Replacement(String seat, String address, @Nullable Boolean force) {}
 }

@@ -17,6 +17,7 @@ public final class ArchiveKeys {
     public static final String HOLD = "hold";
 
     public static final String CLAIMS = "claims/";
+    public static final String MOVES = "moves/";
     public static final String RECORDS = "records/";
     public static final String BLOCKS = "blocks/";
     public static final String RUNS = "runs/";
@@ -38,6 +39,11 @@ public final class ArchiveKeys {
     /** Throws {@link IllegalArgumentException} if the key is not a claim's. */
     public static long claimGeneration(String key) {
         return number(key, CLAIMS, 0);
+    }
+
+    /** Two operators may pick one number, so the key also has the checksum of the content. */
+    public static String move(long number, int checksum) {
+        return MOVES + descending(number) + "-" + HEX.toHexDigits(checksum);
     }
 
     public static String record(long generation, long term, long index) {

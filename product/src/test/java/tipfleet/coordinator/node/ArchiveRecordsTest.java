@@ -62,6 +62,16 @@ class ArchiveRecordsTest {
     }
 
     @Test
+    void aLeaderLearnsOfAHigherClaimWithItsRecord() {
+        Checkpoint record = write(OWN.number(), 2, 2);
+        records.writeClaim(OWN).join();
+        assertThat(records.writeRecord(record).join()).isEqualTo(OWN.number());
+
+        records.writeClaim(new Generation(9, 1)).join();
+        assertThat(records.writeRecord(record).join()).isEqualTo(9);
+    }
+
+    @Test
     void aNewestRecordThatIsCutFlippedOrMisplacedFailsTheListing() throws IOException {
         write(1, 2, 3);
         write(1, 2, 4);

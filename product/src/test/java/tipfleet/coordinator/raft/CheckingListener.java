@@ -136,7 +136,7 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
             for (Map.Entry<Integer, Integer> frontier : answered.values()) {
                 int order = Integer.compare(Terms.generation(term), frontier.getKey());
                 history.require(
-                        order > 0 || (order == 0 && applied() >= frontier.getValue()), "a confirmed read was stale");
+                        history.hasRivals || order > 0 || (order == 0 && applied() >= frontier.getValue()), "a confirmed read was stale");
             }
             history.roundsConfirmed += answered.size();
             answered.clear();

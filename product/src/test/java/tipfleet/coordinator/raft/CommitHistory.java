@@ -20,6 +20,9 @@ final class CommitHistory {
     /** False once disks may go back. Then a command is owed only if it was recorded before a later one committed. */
     boolean owesEveryCommit = true;
 
+    /** True once two generations may run side by side. Each then confirms reads of its own state. */
+    boolean hasRivals;
+
     long lastCommitted;
     long roundsConfirmed;
     String violation;
@@ -74,11 +77,20 @@ final class CommitHistory {
         stateAtElection.tailMap(term, false).keySet().forEach(later -> requireKept(later, command));
     }
 
-    private void requireKept(long term, long owed) {
-        long state = stateAtElection.get(term);
-        while (depth(state) > depth(owed)) {
-            state = parents.get(state);
+    /** As a restore from a backup does. */
+    void forgiveAll() {
+        owedByTerm.clear();
+    }
+
+    boolean contains(long state, long command) {
+        long ancestor = state;
+        while (depth(ancestor) > depth(command)) {
+            ancestor = parents.get(ancestor);
         }
-        require(state == owed, "the leader of term " + Terms.text(term) + " has lost a command that is owed");
+        return ancestor == command;
+    }
+
+    private void requireKept(long term, long owed) {
+        require(contains(stateAtElection.get(term), owed), "the leader of term " + Terms.text(term) + " has lost a command that is owed");
     }
 }

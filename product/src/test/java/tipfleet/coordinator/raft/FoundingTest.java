@@ -20,6 +20,7 @@ class FoundingTest {
     private final SimulatedMachine a = cluster.machines.get(0);
     private final SimulatedMachine b = cluster.machines.get(1);
     private final SimulatedMachine c = cluster.machines.get(2);
+    private final int first = a.member().status().generationNumber();
 
     @Test
     void withoutTheArchiveEveryMemberMustAnswerASecondTime() {
@@ -53,24 +54,26 @@ class FoundingTest {
         b.crash();
         cluster.run(1000);
         cluster.drop = (from, to, message) -> message instanceof Stopped && answers.add(message);
-        send(c, null, new Claim(new Generation(9, 1), false, LogPosition.START));
+        send(c, null, new Claim(new Generation(first + 99, 1), false, LogPosition.START));
         assertThat(answers).hasSize(1);
 
         c.crash();
         c.start();
-        send(c, null, new Claim(new Generation(9, 2), false, LogPosition.START));
-        send(c, null, new Claim(new Generation(8, 3), false, LogPosition.START));
+        send(c, null, new Claim(new Generation(first + 99, 2), false, LogPosition.START));
+        send(c, null, new Claim(new Generation(first + 98, 3), false, LogPosition.START));
         assertThat(answers).hasSize(1);
     }
 
     @Test
     void aMemberWithAWorkingLeaderIgnoresAClaim() {
-        cluster.machines.forEach(
-                machine -> send(machine, null, new Claim(new Generation(9, 1), false, LogPosition.START)));
+        SimulatedMachine founder = cluster.followers().getFirst();
+        for (SimulatedMachine machine : List.of(cluster.leader(), cluster.followers().getLast())) {
+            send(founder, machine, null, new Claim(new Generation(first + 99, 1), false, LogPosition.START));
+        }
 
         assertThat(cluster.machines)
                 .allMatch(
-                        machine -> machine.votes() && machine.member().status().claim() == 1);
+                        machine -> machine.votes() && machine.member().status().claim() == first);
     }
 
     @Test
@@ -128,11 +131,12 @@ class FoundingTest {
         a.start();
         b.start();
         cluster.await("the founder asks the replicas", 3000, () -> a.client().wantsChains);
+        int spoilt = a.member().status().claim();
         b.crash();
         b.start();
 
         cluster.await("a member runs", 10_000, a::votes);
-        assertThat(a.member().status().generationNumber()).isEqualTo(3);
+        assertThat(a.member().status().generationNumber()).isGreaterThan(spoilt);
     }
 
     @Test
@@ -166,7 +170,10 @@ class FoundingTest {
 
     /** In the name of some other member, under its present start number. */
     private void send(SimulatedMachine to, Generation generation, PeerMessage message) {
-        SimulatedMachine from = to.equals(a) ? b : a;
+        send(to.equals(a) ? b : a, to, generation, message);
+    }
+
+    private void send(SimulatedMachine from, SimulatedMachine to, Generation generation, PeerMessage message) {
         Envelope envelope = new Envelope(0, 0, cluster.lastSentBy.get(from).numbers(), generation, message);
         to.post(() -> to.member().receive(from.name(), envelope));
         cluster.run(50);

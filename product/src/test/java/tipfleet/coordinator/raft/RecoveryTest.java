@@ -83,9 +83,10 @@ class RecoveryTest {
         for (int seed = 0; seed < 20; seed++) {
             SimulatedCluster cluster = SimulatedCluster.started(size, seed);
             SimulatedMachine leader = cluster.leader();
+            int first = generationOfLeader(cluster);
             restart(leader, leader.disk);
             cluster.await("it votes", 1500, leader::votes);
-            assertThat(generationOfLeader(cluster)).isEqualTo(1);
+            assertThat(generationOfLeader(cluster)).isEqualTo(first);
         }
     }
 
@@ -143,11 +144,13 @@ class RecoveryTest {
     void aRestartWhileAPeerIsGoneForGoodNeedsNoOperator() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
         SimulatedMachine restarted = cluster.followers().getLast();
+        int first = generationOfLeader(cluster);
         cluster.followers().getFirst().crash();
         restart(restarted, restarted.disk);
         cluster.run(100);
         cluster.awaitProgress(FOUNDING_MILLIS);
-        assertThat(generationOfLeader(cluster)).isEqualTo(2);
+        assertThat(generationOfLeader(cluster)).isGreaterThan(first);
+        assertThat(cluster.archive.claims()).hasSize(2);
     }
 
     @ParameterizedTest
@@ -274,6 +277,7 @@ class RecoveryTest {
     @Test
     void aSeedKeepsItsPositionUntilALeaderAppends() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        int first = generationOfLeader(cluster);
         cluster.drop = (from, to, message) -> message instanceof PeerMessage.Raft;
         restartAll(cluster, disks(cluster));
         cluster.await(
@@ -282,8 +286,8 @@ class RecoveryTest {
                 () -> cluster.machines.stream().allMatch(SimulatedMachine::votes));
 
         for (SimulatedMachine machine : cluster.machines) {
-            assertThat(machine.member().status().generation().number()).isEqualTo(2);
-            assertThat(machine.member().status().end().generation()).isEqualTo(1);
+            assertThat(machine.member().status().generation().number()).isGreaterThan(first);
+            assertThat(machine.member().status().end().generation()).isEqualTo(first);
         }
     }
 
@@ -314,11 +318,12 @@ class RecoveryTest {
         cluster.run(500);
         cluster.awaitProgress(FOUNDING_MILLIS);
 
+        int successor = generationOfLeader(cluster);
         cluster.heal();
         cluster.await(
-                "it runs in generation 2",
+                "it runs in the new generation",
                 1000,
-                () -> cutOff.votes() && cutOff.member().status().generation().number() == 2);
+                () -> cutOff.votes() && cutOff.member().status().generation().number() == successor);
     }
 
     @ParameterizedTest

@@ -45,8 +45,25 @@ public class SimulatedArchive implements RecoveryArchive {
     }
 
     @Override
-    public CompletableFuture<?> writeRecord(Checkpoint record) {
-        return call(() -> newest = newest == null || record.position().isAfter(newest.position()) ? record : newest);
+    public CompletableFuture<Integer> writeRecord(Checkpoint record) {
+        return call(() -> {
+            newest = newest == null || record.position().isAfter(newest.position()) ? record : newest;
+            return claims.stream().mapToInt(Generation::number).max().orElse(0);
+        });
+    }
+
+    Set<Generation> claims() {
+        return claims;
+    }
+
+    /** Returns the restore of a copy that is made now. */
+    Runnable backUp() {
+        Set<Generation> copiedClaims = Set.copyOf(claims);
+        Checkpoint copiedRecord = newest;
+        return () -> {
+            claims.retainAll(copiedClaims);
+            newest = copiedRecord;
+        };
     }
 
     @Override

@@ -18,6 +18,7 @@ final class SimulatedMachine {
     final Group group;
     byte[] disk = new byte[0];
     long calendarOffsetNanos;
+    boolean holdsMovedSeat;
     boolean diskFull;
     boolean diskUnreadable;
     long syncNanos = SimulatedCluster.millis(1);
@@ -112,7 +113,8 @@ final class SimulatedMachine {
                     quickThread,
                     (peer, envelope) -> later(() -> cluster.transmit(SimulatedMachine.this, peer, envelope)),
                     new Random(cluster.random.nextLong()),
-                    () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(timeline.now() + calendarOffsetNanos));
+                    () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(timeline.now() + calendarOffsetNanos),
+ () -> holdsMovedSeat);
             try {
                 member = new RaftMember(group, host, client, client, client);
             } catch (IOException e) {

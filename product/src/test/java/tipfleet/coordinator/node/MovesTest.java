@@ -1,0 +1,85 @@
+package tipfleet.coordinator.node;
+
+import java.time.Duration;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tipfleet.coordinator.raft.Generation;
+import tipfleet.protocol.chain.Endpoint;
+import tipfleet.runtime.control.Move;
+import tipfleet.runtime.control.Seats;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.archive.FakeObjectStore;
+
+class MovesTest {
+    private static final Seats SEATS = Seats.parse("a=a.example:7100,b=b.example:7100,c=c.example:7100");
+    private static final Move MOVE = new Move("c", 1, new Endpoint("new.example", 7100));
+
+    private final Archive archive = Archives.over(new FakeObjectStore());
+
+    @TempDir
+    private Path folder;
+
+    @Test
+    void noFlippedBitOrCutMakesAnotherMove() {
+        byte[] sound = StoredMoves.encode(List.of(MOVE));
+        assertThat(StoredMoves.decode(sound)).contains(List.of(MOVE));
+        for (int bit = 0; bit < sound.length * Byte.SIZE; bit++) {
+            byte[] flipped = sound.clone();
+            flipped[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            assertThat(StoredMoves.decode(flipped).orElse(List.of(MOVE))).containsExactly(MOVE);
+            assertThat(StoredMoves.decode(Arrays.copyOf(sound, bit / Byte.SIZE))).isEmpty();
+        }
+    }
+
+    @Test
+    void theFileOfAnEarlierReleaseIsRead() throws IOException {
+        String json = "{\"version\":1,\"moves\":[{\"seat\":\"c\",\"generation\":1,\"endpoint\":\"new.example:7100\"}]}";
+        Files.writeString(folder.resolve("old"), json, UTF_8);
+
+        assertThat(register("old").book().moves()).containsExactly(MOVE);
+    }
+
+    @Test
+    void aFounderThatKnowsOfNoReplacementLearnsItFromTheArchiveAndClaimsNothing() throws IOException {
+        new ArchivedMoves(archive, register("live")).store(MOVE);
+        MoveRegister oldHost = register("old");
+        ArchiveRecords records = new ArchiveRecords(archive, Runnable::run, new ArchivedMoves(archive, oldHost)::requireKnown);
+
+        assertThat(records.writeClaim(new Generation(2, 1))).isCompletedExceptionally();
+        assertThat(archive.listAll(ArchiveKeys.CLAIMS, Duration.ofSeconds(5))).isEmpty();
+        assertThat(oldHost.book().endpoint("c")).isEqualTo(MOVE.endpoint());
+    }
+
+    @Test
+    void aRestoreAtAnotherSiteIsNotSentToTheLostSitesAddresses() throws IOException {
+        new ArchivedMoves(archive, register("lost")).store(MOVE);
+        MoveRegister restored = register("restored");
+        ArchivedMoves moves = new ArchivedMoves(archive, restored);
+
+        moves.forgetUnknown();
+        moves.requireKnown();
+
+        assertThat(restored.book().moves()).isEmpty();
+    }
+
+    @Test
+    void aMoveOutranksThoseThatEveryNodeHasForgotten() throws IOException {
+        Move forgotten = new Move("c", 7, MOVE.endpoint());
+
+        assertThat(register("empty").draft("c", new Endpoint("a-third.example", 7100)).supersedes(forgotten)).isTrue();
+    }
+
+    private MoveRegister register(String name) throws IOException {
+        return new MoveRegister(folder.resolve(name), SEATS);
+    }
+}
