@@ -119,7 +119,7 @@ final class Conditions {
         });
     }
 
-    /** When the promises let the tip wait: no quorum, no block from the feeds, or most live replicas without it. */
+    /** When the promises let the tip wait: no quorum, neither every node nor the archive, no block from the feeds, or most live replicas without it. */
     List<Period> tipMayWait() {
         return when(moment -> fleetCannotAdvance(moment)
                 || impaired(NodeRole.FEED, moment, _ -> true) > 0
@@ -133,7 +133,8 @@ final class Conditions {
 
     private boolean fleetCannotAdvance(long moment) {
         long sound = log.replicas() - impaired(NodeRole.REPLICA, moment, _ -> true);
-        return quorumInDoubt(moment) || sound == 0 || sound * 2 < log.replicas() - removedReplicas(moment);
+        boolean tipCouldBeLost = faulty(NodeRole.ARCHIVE, moment) && impaired(NodeRole.COORDINATOR, moment, _ -> true) > 0;
+        return quorumInDoubt(moment) || tipCouldBeLost || sound == 0 || sound * 2 < log.replicas() - removedReplicas(moment);
     }
 
     /** Dead, paused and cut-off replicas count for nothing, however many they are. */

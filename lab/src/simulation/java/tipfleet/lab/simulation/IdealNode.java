@@ -90,6 +90,7 @@ final class IdealNode extends SimulatedCoordinator {
     @Override
     public void writeRecord(long term, long number) {
         archive.record(applied, () -> run(() -> coordinator.recordWritten(term, number, clock())));
+        raft.whenAllHaveSynced(() -> run(() -> coordinator.syncedEverywhere(term, number, clock())));
     }
 
     @Override

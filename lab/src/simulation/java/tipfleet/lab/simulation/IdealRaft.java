@@ -1,5 +1,6 @@
 package tipfleet.lab.simulation;
 
+import tipfleet.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,6 +28,7 @@ final class IdealRaft extends Raft {
     private final Scheduler scheduler;
     private final Deque<Proposal> uncommitted = new ArrayDeque<>();
     private final List<Runnable> stalledRounds = new ArrayList<>();
+    private final List<Runnable> awaitingAll = new ArrayList<>();
     private long term = Terms.of(1, 0);
     private boolean quorumWasLost;
     private boolean electing;
@@ -75,6 +77,12 @@ final class IdealRaft extends Raft {
             stalledRounds.add(() -> node.after(latency(1.3, 4), () -> node.roundConfirmed(roundTerm, round)));
             progress();
         }
+    }
+
+    /** A node that is dead, paused or isolated syncs nothing. */
+    void whenAllHaveSynced(Runnable then) {
+        awaitingAll.add(then);
+        progress();
     }
 
     /** The log then ends where the backup or the archive's newest record does, whichever is later. */
@@ -162,6 +170,10 @@ final class IdealRaft extends Raft {
         }
         stalledRounds.forEach(Runnable::run);
         stalledRounds.clear();
+        if (diskStalls == 0 && voters().size() == nodes.size()) {
+            awaitingAll.forEach(then -> scheduler.after(Timing.MILLISECOND, then));
+            awaitingAll.clear();
+        }
         while (diskStalls == 0
                 && !uncommitted.isEmpty()
                 && uncommitted.element().durableAt() <= scheduler.now()) {

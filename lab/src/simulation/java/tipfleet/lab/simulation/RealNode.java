@@ -151,6 +151,11 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
     }
 
     @Override
+    public void syncedEverywhere(long term, long number) {
+        after(0, () -> coordinator.syncedEverywhere(term, number, clock()));
+    }
+
+    @Override
     public void askForChains(long term, long version) {
         after(0, () -> coordinator.askForChains(term, version));
     }

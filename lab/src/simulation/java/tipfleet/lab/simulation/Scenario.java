@@ -153,10 +153,12 @@ final class Scenario {
         boolean stuck = scheduler.chance(0.25);
         int most = stuck ? world.setup.replicas() / 2 : world.setup.replicas() - 1;
         List<ReplicaHost> victims = List.copyOf(world.replicas.subList(0, scheduler.random.nextInt(most) + 1));
-        if (scheduler.chance(0.2)) {
+        boolean archiveFails = scheduler.chance(0.2);
+        // The tip may wait for the archive while a node is down.
+        boolean leaderFails = scheduler.chance(0.7);
+        if (archiveFails && !leaderFails) {
             world.archive.goAway();
         }
-        boolean leaderFails = scheduler.chance(0.7);
         world.clients.watch(replica -> !victims.contains(replica));
 
         // A replica that fails after it has the block cannot be benched for lacking it. Only its silence tells.

@@ -184,7 +184,6 @@ class CoordinatorFaultsIT {
             assertThat(votes(old)).isTrue();
 
             old.pause();
-            fleet.advance();
             Cli.run("members", "replace", fleet.options(), old.id(), "127.0.0.1:" + port);
             awaitFollowerOn(port);
             fleet.advance();

@@ -126,6 +126,38 @@ class LostQuorumIT {
     }
 
     @Test
+    void withTheArchiveAwayAndANodeDownTheTipWaitsAndEvenARestartedReplicaServesTheLast() throws Exception {
+        Block next = ledger.after(tip);
+        fleet.kill(C);
+        archive.takeAway();
+        try {
+            fleet.publish(next);
+            awaitAlarm("could lose a tip");
+            fleet.kill(REPLICA);
+            restart(REPLICA);
+            assertServesTheTip(REPLICA);
+
+            restart(C);
+            fleet.publishAndAwaitTip(next);
+            tip = next;
+        } finally {
+            archive.putBack();
+        }
+    }
+
+    @Test
+    void aSeatIsMovedWithoutAQuorumOnlyByForce() throws Exception {
+        fleet.kill(B);
+        fleet.kill(C);
+        awaitAlarm("no_leader");
+
+        Launcher.Result refused = Launcher.run("members", "replace", "--dir", fleet.directory(), C, "127.0.0.1:9");
+
+        assertThat(refused.status()).isNotZero();
+        assertThat(refused.err()).contains("use --force");
+    }
+
+    @Test
     void anotherFleetsArchiveCountsAsAwayAndTheQuorumReturnsWithTheRightOne() throws Exception {
         fleet.kill(A);
         fleet.kill(B);

@@ -42,6 +42,11 @@ final class AdminRoutes {
     private static final Duration VIEW_TIMEOUT = Duration.ofMillis(400);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Two seconds, since the node that is being replaced may have led a moment ago. */
+    private static final int LOOKS_FOR_A_LEADER = 20;
+
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(100);
+
     private final CoordinatorHost host;
     private final RaftMember member;
     private final MoveRegister moves;
@@ -110,7 +115,7 @@ final class AdminRoutes {
         }
     }
 
-    private void replace(ApiCall call) throws IOException {
+    private void replace(ApiCall call) throws IOException, InterruptedException {
         Replacement replacement = required("the body", call.json(Replacement.class));
         String seat = knownSeat(replacement.seat());
         Move move;
@@ -127,8 +132,11 @@ final class AdminRoutes {
     }
 
     /** The old process may be alive. A quorum keeps it out of this generation, and the archive out of any later one. */
-    private void fenceOut(Move move) {
+    private void fenceOut(Move move) throws InterruptedException {
         String remedy = ". If the old process of " + move.seat() + " is dead and will stay so, use --force";
+        for (int look = 0; member.leader().isEmpty() && look < LOOKS_FOR_A_LEADER; look++) {
+            Thread.sleep(LOOK_INTERVAL);
+        }
         if (member.leader().isEmpty()) {
             throw new ApiException(
                     503, "no_leader", "this node knows no leader, so the silent nodes may be serving behind a partition" + remedy);

@@ -175,6 +175,11 @@ final class CoordinatorHost implements Replication.Listener {
     }
 
     @Override
+    public void syncedEverywhere(long term, long number) {
+        post(now -> coordinator.syncedEverywhere(term, number, now));
+    }
+
+    @Override
     public void askForChains(long term, long version) {
         post(_ -> coordinator.askForChains(term, version));
     }

@@ -55,6 +55,7 @@ final class Consensus implements Transport, StateMachine {
     private @Nullable Batch termOpener;
     private @Nullable Leadership leadership;
     private @Nullable StateRecorder records;
+    private @Nullable SyncCounter syncs;
     private Position applied = Position.START;
 
     /**
@@ -94,7 +95,7 @@ final class Consensus implements Transport, StateMachine {
                 .setExecutor(time)
                 .setClock(time.clock())
                 .setRandom(random)
-                .setStore(new LogStore(log, () -> write(log::sync)))
+                .setStore(new LogStore(log, this::flush))
                 .setTransport(this)
                 .setStateMachine(this)
                 .setRaftNodeReportListener(this::changed)
@@ -151,6 +152,9 @@ final class Consensus implements Transport, StateMachine {
 
     /** Queues the message as the thread's next task. */
     void receive(String peer, long startNumber, PeerMessage.Raft message) {
+        if (syncs != null && message instanceof PeerMessage.Appended appended && leads(appended.term())) {
+            syncs.synced(peer, appended.lastIndex());
+        }
         boolean counts = !(message instanceof PeerMessage.Vote vote) || votes.admits(peer, startNumber, vote);
         if (counts && voteBackoff.heeds(peer, message, thread.nanos())) {
             node.handle(models.fromWire(peer, message));
@@ -164,7 +168,8 @@ final class Consensus implements Transport, StateMachine {
     }
 
     void writeRecord(int term, long number) {
-        if (records != null && leads(term)) {
+        if (records != null && syncs != null && leads(term)) {
+            syncs.recordAsked(number, applied.index());
             records.write(number);
         }
     }
@@ -257,6 +262,7 @@ final class Consensus implements Transport, StateMachine {
         long term = Terms.of(generation.number(), term());
         leadership = new Leadership(term(), node, listener::failed);
         records = new StateRecorder(archive, thread, this::committed, number -> listener.recordWritten(term, number), onOutbid);
+        syncs = new SyncCounter(group, number -> listener.syncedEverywhere(term, number));
         listener.elected(term);
     }
 
@@ -269,8 +275,16 @@ final class Consensus implements Transport, StateMachine {
         if (records != null) {
             records.stop();
             records = null;
+            syncs = null;
             leadership = null;
             listener.deposed();
+        }
+    }
+
+    private void flush() {
+        write(log::sync);
+        if (syncs != null) {
+            syncs.synced(group.self(), log.syncedIndex());
         }
     }
 

@@ -194,6 +194,11 @@ final class DurableLog {
         return end.isAfter(SEED) ? new LogPosition(header.generation(), end.term(), end.index()) : header.seed();
     }
 
+    /** Every entry up to this one is on the disk. */
+    long syncedIndex() {
+        return syncedIndex;
+    }
+
     LogPosition seedPosition() {
         return header.seed();
     }

@@ -20,6 +20,9 @@ public interface LogListener {
     /** The archive has a record that is no older than the state when this number, or any lower one, was asked for. */
     void recordWritten(long term, long number);
 
+    /** Every member has synced the state as it was when this record was asked for. */
+    void syncedEverywhere(long term, long number);
+
     /** This member is founding a generation, and should be offered any replica's chain that is newer than this. */
     void askForChains(long term, long version);
 

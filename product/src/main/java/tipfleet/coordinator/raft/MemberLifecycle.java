@@ -43,6 +43,7 @@ final class MemberLifecycle {
 
     private final MemberContext member;
     private final Map<String, Long> helpedNonces = new HashMap<>();
+    private final ArchiveProbe archiveProbe;
     private DurableLog log;
     private @Nullable Recovery recovery;
     private Map<String, Seed> invitations = Map.of();
@@ -58,6 +59,7 @@ final class MemberLifecycle {
 
     MemberLifecycle(MemberContext member) throws IOException {
         this.member = member;
+        this.archiveProbe = new ArchiveProbe(member);
         this.log = openLog();
         if (log.isReplaced()) {
             throw new ReplacedException(member.group().self());
@@ -93,6 +95,10 @@ final class MemberLifecycle {
                 recovery.tick();
             }
         });
+        Consensus running = consensus;
+        if (running != null) {
+            archiveProbe.tick(running.generation());
+        }
         obstacle = recovery == null ? null : recovery.obstacle();
         announce();
     }
@@ -318,6 +324,7 @@ final class MemberLifecycle {
                 member.roundTrips().slowPeers(),
                 diskTrouble,
                 running == null ? null : running.archiveTrouble(),
+                archiveProbe.succeededLately(),
                 Release.VERSION);
     }
 

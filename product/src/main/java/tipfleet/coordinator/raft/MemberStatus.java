@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowPeers those whose answers take far longer than a quorum's
  * @param diskTrouble why it cannot write its log, and so has stepped aside
  * @param archiveTrouble why it, as leader, could not write its last record
+ * @param reachesArchive it has just written to the archive, which it tries only while its leader cannot
  * @param version its release
  */
 public record MemberStatus(
@@ -31,6 +32,7 @@ public record MemberStatus(
         List<String> slowPeers,
         @Nullable String diskTrouble,
         @Nullable String archiveTrouble,
+        boolean reachesArchive,
         String version) {
     public enum Role {
         /** It waits to rejoin or found, and has no log or a damaged one. */

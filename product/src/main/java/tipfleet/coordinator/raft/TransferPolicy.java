@@ -16,6 +16,10 @@ final class TransferPolicy {
     /** 2 s. The links of one client open within 0.4 s of each other, and time out within 1 s. */
     private static final int HELLOS_EXCEEDED = 10;
 
+    /** 1 s. When the archive returns to all, the leader's own retry ends its trouble before then. */
+    private static final int HELLOS_ALONE_WITHOUT_ARCHIVE = 5;
+
+    private int aloneWithoutArchive;
     private int dwarfed;
     private int exceeded;
     private int readersBefore;
@@ -29,8 +33,12 @@ final class TransferPolicy {
         readersBefore = own.reach().readers();
         dwarfed = peers.stream().anyMatch(dwarfs) && !gaining ? Math.min(dwarfed + 1, HELLOS_DWARFED) : 0;
         exceeded = peers.stream().anyMatch(exceeds) && !gaining ? Math.min(exceeded + 1, HELLOS_EXCEEDED) : 0;
+        Predicate<MemberStatus> couldRecord = peer -> own.archiveTrouble() != null && peer.reachesArchive() && reachesEnough(peer, own);
+        aloneWithoutArchive = peers.stream().anyMatch(couldRecord) ? Math.min(aloneWithoutArchive + 1, HELLOS_ALONE_WITHOUT_ARCHIVE) : 0;
         if (dwarfed == HELLOS_DWARFED) {
             return dwarfs;
+        } else if (aloneWithoutArchive == HELLOS_ALONE_WITHOUT_ARCHIVE) {
+            return couldRecord;
         } else if (exceeded == HELLOS_EXCEEDED) {
             return exceeds;
         }

@@ -102,6 +102,13 @@ public final class Coordinator {
         }
     }
 
+    /** Every node has synced the state for which the record of this number was asked. */
+    public void syncedEverywhere(long term, long number, long now) {
+        if (leader != null && leader.term() == term) {
+            leader.syncedEverywhere(number, now);
+        }
+    }
+
     /** The outcome of {@link Effects#pollTip}: null if the nodes did not agree in time. */
     public void polled(@Nullable TipId tip, long now) {
         if (served.polled(tip) && leader != null) {

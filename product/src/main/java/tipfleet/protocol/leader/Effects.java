@@ -17,7 +17,8 @@ public interface Effects {
     /**
      * Stores the committed state in the archive, or a later one, and then the pages of the settled log that it completes.
      * It keeps trying. The host answers with
-     * {@link Coordinator#recordWritten}. Numbers count up from 1 in each term.
+     * {@link Coordinator#recordWritten}. Numbers count up from 1 in each term. It also calls
+     * {@link Coordinator#syncedEverywhere} once every node has that state on its disk.
      */
     void writeRecord(long term, long number);
 

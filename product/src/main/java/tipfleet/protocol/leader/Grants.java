@@ -113,6 +113,7 @@ final class Grants {
                 renewal,
                 member.state,
                 served.epoch(),
+                log.tipBeforeWaitingChoice(),
                 urgent,
                 log.state().tooDeepFork() != null,
                 log.chain().version(),

@@ -93,6 +93,11 @@ final class Leader {
         advance(now);
     }
 
+    void syncedEverywhere(long number, long now) {
+        tipChange.syncedEverywhere(number);
+        advance(now);
+    }
+
     void committed(Command command, Outcome outcome, long now) {
         boolean advanced = outcome instanceof Outcome.ChainAdvanced;
         switch (command) {
@@ -113,7 +118,7 @@ final class Leader {
         Registered next = tipChange.isIdle() ? nextTip() : null;
         awaitsPages = next != null && !choose(next, now);
         tipChange.advance(now);
-        if (tipChange.isRecorded() && fleet.unready().isEmpty()) {
+        if (tipChange.isSafe() && fleet.unready().isEmpty()) {
             tipChange.start();
         }
         rosterLog.advance(now);
@@ -249,8 +254,10 @@ final class Leader {
     }
 
     private Wait waitingFor() {
-        if (!tipChange.isIdle()) {
-            return tipChange.isRecorded() ? Wait.STRAGGLERS : Wait.RECORD;
+        if (tipChange.needsArchive()) {
+            return Wait.ARCHIVE;
+        } else if (!tipChange.isIdle()) {
+            return tipChange.isSafe() ? Wait.STRAGGLERS : Wait.RECORD;
         } else if (log.successors().isEmpty()) {
             return Wait.NOTHING;
         } else if (awaitsPages) {

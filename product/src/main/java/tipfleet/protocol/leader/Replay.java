@@ -1,5 +1,6 @@
 package tipfleet.protocol.leader;
 
+import tipfleet.protocol.chain.Tip;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class Replay {
     private List<ChainEvent> recentEvents = List.of();
     private List<Registered> headBranch = List.of();
     private List<Registered> successors = List.of();
+    private @Nullable Tip tipBeforeChoice;
     private long tipOrder;
     private long behindSince = Timing.LONG_AGO;
 
@@ -31,6 +33,7 @@ final class Replay {
             List<ChainEvent> events = new ArrayList<>(recentEvents);
             events.add(event);
             recentEvents = List.copyOf(events.subList(Math.max(0, events.size() - RECENT_EVENTS), events.size()));
+            tipBeforeChoice = event instanceof ChainEvent.TipMoved ? before.tip() : tipBeforeChoice;
             behindSince = event instanceof ChainEvent.TipMoved || successors.isEmpty() ? now : behindSince;
             study();
         } else if (chain().version() != before.version()) {
@@ -41,6 +44,7 @@ final class Replay {
 
     void restore(ReplicatedState.Snapshot snapshot, long now) {
         state = new ReplicatedState(snapshot);
+        tipBeforeChoice = null;
         startOver(now);
     }
 
@@ -50,6 +54,12 @@ final class Replay {
 
     Chain chain() {
         return state.chain();
+    }
+
+    /** The tip that is served while the last choice waits for its start. Null if none waits, or this node did not see it made. */
+    @Nullable
+    Tip tipBeforeWaitingChoice() {
+        return state.isStarted() ? null : tipBeforeChoice;
     }
 
     long tipOrder() {

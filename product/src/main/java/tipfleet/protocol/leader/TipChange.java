@@ -16,6 +16,9 @@ import tipfleet.protocol.log.Command;
  * <p>The record comes before the start, so the archive knows of every tip that was served while it was answering. It comes
  * after a commit, since the record of an entry that never committed is outranked by a later term's log that lacks it.
  *
+ * <p>If the archive is late, the tip starts only when every node has synced the choice. Say A and B had it, and C did not.
+ * B comes back with an old disk while A is down, and founds a generation with C, which never hears of that tip.
+ *
  * <p>The leader chooses a block when all but the last few replicas hold it, so the record is written while those finish.
  * The start waits for both.
  *
@@ -39,10 +42,11 @@ final class TipChange {
     private Phase phase;
     private long recordsAsked;
     private long recordsWritten;
+    private long recordsSynced;
     private long askedAt;
     private long unrecordedSince = Timing.NEVER;
 
-    /** From a record that timed out until one is written, no tip waits for the archive. */
+    /** From a record that timed out until one is written, a tip that every node has synced does not wait for the archive. */
     private boolean archiveIsLate;
 
     /** The last leader may have started its tip without a record, so one is written in any case. */
@@ -82,13 +86,22 @@ final class TipChange {
         unrecordedSince = recordsWritten == recordsAsked ? Timing.NEVER : now;
     }
 
+    void syncedEverywhere(long number) {
+        recordsSynced = Math.max(recordsSynced, number);
+    }
+
     void startCommitted() {
         phase = Phase.IDLE;
     }
 
     /** Whether a choice has committed, and waits for nothing but replicas. */
-    boolean isRecorded() {
-        return phase == Phase.RECORDING && (recordsWritten == recordsAsked || archiveIsLate);
+    boolean isSafe() {
+        return phase == Phase.RECORDING && (recordsWritten == recordsAsked || (archiveIsLate && recordsSynced == recordsAsked));
+    }
+
+    /** Whether the archive is late, and some node lacks the choice. */
+    boolean needsArchive() {
+        return phase == Phase.RECORDING && archiveIsLate && !isSafe();
     }
 
     void advance(long now) {
@@ -101,9 +114,9 @@ final class TipChange {
         effects.propose(term, new Command.StartTip(term, log.chain().epoch()));
     }
 
-    /** When it will stop waiting for the archive. */
+    /** When the archive will count as late. */
     long nextDeadline() {
-        return phase == Phase.RECORDING && !isRecorded() ? askedAt + Timing.RECORD_PATIENCE : Timing.NEVER;
+        return phase == Phase.RECORDING && !archiveIsLate && !isSafe() ? askedAt + Timing.RECORD_PATIENCE : Timing.NEVER;
     }
 
     /** For how long a record has been waiting with none written. */

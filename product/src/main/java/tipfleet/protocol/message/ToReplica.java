@@ -1,5 +1,6 @@
 package tipfleet.protocol.message;
 
+import tipfleet.protocol.chain.Tip;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.ChainUpdate;
@@ -20,6 +21,7 @@ public sealed interface ToReplica {
      * @param sequence rises within the term
      * @param renewal the newest renewal that a quorum round has covered
      * @param servedEpoch the newest epoch that a poll has proved; 0 if none has
+     * @param startedTip given while a later choice waits for its start, since the chain then has only that choice
      * @param urgent whether to renew at once, because the leader needs a sign of life
      * @param forkTooDeep whether the ledger has left the chain by a fork that the fleet cannot follow
      */
@@ -30,6 +32,7 @@ public sealed interface ToReplica {
             Receipt renewal,
             ReplicaState state,
             long servedEpoch,
+            @Nullable Tip startedTip,
             boolean urgent,
             boolean forkTooDeep,
             long chainVersion,

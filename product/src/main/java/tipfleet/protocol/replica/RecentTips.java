@@ -35,6 +35,17 @@ final class RecentTips {
         shown = List.copyOf(tips);
     }
 
+    /**
+     * A replica that has started since the last choice also keeps the tip before it, which is served until the choice
+     * starts. That can take as long as the archive is away.
+     */
+    void stillServed(Tip tip) {
+        if (!tips.isEmpty() && tips.getFirst().epoch() == tip.epoch() + 1 && replacedAt.isEmpty()) {
+            tips.addFirst(tip);
+            shown = List.copyOf(tips);
+        }
+    }
+
     /** Whether it has kept the served tip or a later one. */
     boolean reach(long servedEpoch) {
         return !tips.isEmpty() && tips.getLast().epoch() >= servedEpoch;

@@ -57,6 +57,7 @@ public final class ReplicaSession {
     private Roster roster = Roster.EMPTY;
     private long tipOrder;
     private long servedEpoch;
+    private @Nullable Tip startedTip;
     private boolean pollFailed;
     private boolean forkTooDeep;
     private ReplicaState state = ReplicaState.CATCHING_UP;
@@ -166,6 +167,9 @@ public final class ReplicaSession {
             tips.clear();
         } else if (tip != null && holdsTip()) {
             tips.chosen(tip);
+            if (startedTip != null && startedTip.epoch() >= servedEpoch && isBelowTip(startedTip)) {
+                tips.stillServed(startedTip);
+            }
         }
         tips.advance(servedEpoch, now);
         ServingState standing = new ServingState(
@@ -207,6 +211,7 @@ public final class ReplicaSession {
         leaderSeenAt = now;
         nameInUse = false;
         servedEpoch = grant.servedEpoch() > 0 ? grant.servedEpoch() : servedEpoch;
+        startedTip = grant.startedTip();
         pollFailed = false;
         forkTooDeep = grant.forkTooDeep();
         if (leaving && grant.state() == ReplicaState.GONE && state != ReplicaState.GONE) {
@@ -284,6 +289,11 @@ public final class ReplicaSession {
         }
         // One that is still importing the chosen tip serves the last until the leader says otherwise.
         return state == ReplicaState.SERVING && tips.reach(servedEpoch) ? null : Refusal.CATCHING_UP;
+    }
+
+    /** Whoever holds the tip holds such a block too. */
+    private boolean isBelowTip(Tip earlier) {
+        return chain.tipBranch().stream().anyMatch(entry -> entry.block().equals(earlier.block()));
     }
 
     private boolean holdsTip() {

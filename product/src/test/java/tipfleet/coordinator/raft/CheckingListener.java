@@ -23,7 +23,7 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     private final IntSupplier generation;
     private final Queue<Proposal> proposed = new ArrayDeque<>();
     private final NavigableMap<Long, Map.Entry<Integer, Integer>> frontierAtRound = new TreeMap<>();
-    private final Map<Long, Long> stateAtRecord = new TreeMap<>();
+    private final NavigableMap<Long, Long> stateAtRecord = new TreeMap<>();
     Reach reach = new Reach(10, true);
     boolean caughtUp;
     boolean replaced;
@@ -146,6 +146,14 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     @Override
     public void recordWritten(long term, long number) {
         recorded = stateAtRecord.getOrDefault(number, recorded);
+        stateAtRecord.headMap(number).clear();
+    }
+
+    @Override
+    public void syncedEverywhere(long term, long number) {
+        if (history.owesWhatAllHaveSynced) {
+            recordWritten(term, number);
+        }
     }
 
     @Override

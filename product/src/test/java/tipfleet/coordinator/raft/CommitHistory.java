@@ -23,6 +23,9 @@ final class CommitHistory {
     /** True once two generations may run side by side. Each then confirms reads of its own state. */
     boolean hasRivals;
 
+    /** True while only a minority of disks may go back. What every member has synced then counts as recorded. */
+    boolean owesWhatAllHaveSynced;
+
     long lastCommitted;
     long roundsConfirmed;
     String violation;

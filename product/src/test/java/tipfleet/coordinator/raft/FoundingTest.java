@@ -163,6 +163,26 @@ class FoundingTest {
         assertThat(cluster.leader().member().status().archiveTrouble()).isNull();
     }
 
+    @Test
+    void aLeaderThatAloneCannotRecordHandsOver() {
+        SimulatedArchive unreachable = new SimulatedArchive((task, delay) -> cluster.timeline.at(cluster.timeline.now() + delay, task), cluster.random);
+        unreachable.away = true;
+        SimulatedMachine cutOff = cluster.followers().getFirst();
+        cutOff.crash();
+        cutOff.ownArchive = unreachable;
+        cutOff.start();
+        for (int turn = 0; turn < 20 && !cutOff.client().leads(); turn++) {
+            cluster.run(1000);
+            cluster.leader().pause(SimulatedCluster.millis(600));
+            cluster.run(800);
+        }
+        assertThat(cutOff.client().leads()).isTrue();
+
+        cluster.run(3000);
+
+        assertThat(cluster.leader()).isNotEqualTo(cutOff);
+    }
+
     private void restartAll() {
         cluster.machines.forEach(SimulatedMachine::crash);
         cluster.machines.forEach(SimulatedMachine::start);

@@ -28,7 +28,7 @@ class RandomFaultsTest {
     enum Disks {
         /** Every commit is owed, whatever the archive does. */
         INTACT,
-        /** Recorded commits are owed, whatever the archive does. */
+        /** Commits that are recorded, or that every member has synced, are owed. A tip starts on no other. */
         MINORITY_BAD,
         /** Recorded commits are owed, and the archive answers. */
         ANY_BAD
@@ -93,6 +93,7 @@ class RandomFaultsTest {
             if (disks != Disks.INTACT) {
                 cluster.allowOldDisks();
             }
+            cluster.history.owesWhatAllHaveSynced = disks == Disks.MINORITY_BAD;
             cluster.lossChance = random.nextBoolean() ? 0 : 0.05;
             cluster.lateChance = random.nextBoolean() ? 0 : 0.02;
             for (int step = 0; step < 60; step++) {

@@ -19,6 +19,9 @@ final class SimulatedMachine {
     byte[] disk = new byte[0];
     long calendarOffsetNanos;
     boolean holdsMovedSeat;
+    /** If set before a start, it is used in place of the cluster's. */
+    RecoveryArchive ownArchive;
+
     boolean diskFull;
     boolean diskUnreadable;
     long syncNanos = SimulatedCluster.millis(1);
@@ -108,7 +111,7 @@ final class SimulatedMachine {
         Life() {
             RaftMember.Host host = new RaftMember.Host(
                     this,
-                    cluster.archive,
+                    ownArchive == null ? cluster.archive : ownArchive,
                     logThread,
                     quickThread,
                     (peer, envelope) -> later(() -> cluster.transmit(SimulatedMachine.this, peer, envelope)),

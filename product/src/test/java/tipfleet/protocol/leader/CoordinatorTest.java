@@ -53,6 +53,7 @@ class CoordinatorTest implements Effects {
     private long now = SECOND;
     private long term = TERM;
     private long records;
+    private boolean everyNodeSyncs = true;
     private BlockInfo head;
 
     @BeforeEach
@@ -339,6 +340,26 @@ class CoordinatorTest implements Effects {
         assertThat(chain().tip().block()).isEqualTo(head);
     }
 
+    @Test
+    void aTipThatNeitherTheArchiveNorEveryNodeHasWaitsWhileTheLastIsServed() {
+        BlockInfo served = serveNext();
+        everyNodeSyncs = false;
+        publish();
+        first.holdAll();
+        second.holdAll();
+
+        pass(5 * SECOND, first, second);
+
+        assertThat(log).last().isInstanceOf(Command.ChooseTip.class);
+        assertThat(coordinator.status(now).leading().waitingFor()).isEqualTo(FleetStatus.Wait.ARCHIVE);
+        assertThat(first.lastGrant().startedTip().block()).isEqualTo(served);
+
+        coordinator.syncedEverywhere(term, records, now);
+        settle();
+
+        assertThat(log).last().isInstanceOf(Command.StartTip.class);
+    }
+
     private BlockInfo serveNext() {
         publish();
         first.holdAll();
@@ -414,6 +435,9 @@ class CoordinatorTest implements Effects {
     @Override
     public void writeRecord(long ofTerm, long number) {
         records = number;
+        if (everyNodeSyncs) {
+            events.add(() -> coordinator.syncedEverywhere(ofTerm, number, now));
+        }
     }
 
     @Override

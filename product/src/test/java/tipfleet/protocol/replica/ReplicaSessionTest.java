@@ -43,6 +43,7 @@ class ReplicaSessionTest implements SessionEffects {
     private ReplicaSession session;
     private ServingState standing = ServingState.AT_START;
     private long servedEpoch = 1;
+    private Tip startedTip;
     private long now = SECOND;
     private long sequence;
 
@@ -268,6 +269,19 @@ class ReplicaSessionTest implements SessionEffects {
     }
 
     @Test
+    void aReplicaThatStartsWhileAChoiceWaitsServesTheTipBeforeIt() {
+        chooseNext();
+        startedTip = first;
+        start(StampedChain.EMPTY);
+        grant(1);
+
+        read(first);
+
+        assertThat(decisions).containsExactly(new Confirmation.Confirmed(first));
+        assertThat(standing.isReady(now)).isTrue();
+    }
+
+    @Test
     void damagedStoreEndsServingAtOnce() {
         grant(1);
 
@@ -314,6 +328,7 @@ class ReplicaSessionTest implements SessionEffects {
                 new ToReplica.Receipt(renewal.number(), renewal.sentAt()),
                 ReplicaState.SERVING,
                 servedEpoch,
+                startedTip,
                 false,
                 false,
                 chain.get().version(),
