@@ -102,6 +102,7 @@ final class AdminRoutes {
         } else if (commit(new Command.Drain(drain.replica(), drain.drained())) instanceof Outcome.Ignored) {
             throw new ApiException(404, "unknown_replica", "the fleet has no replica " + drain.replica());
         }
+        reporter.forgetObservation();
         call.respondJson(200, drain);
     }
 

@@ -68,6 +68,9 @@ public final class CoordinatorNode implements AutoCloseable {
         Group group = new Group(
                 settings.id(), List.copyOf(settings.seats().endpoints().keySet()));
         DataDirectory data = resources.add(network.openData(settings.data(), owner(settings.id(), settings.seats())));
+        if (data.predatesFleetIds()) {
+            FleetFounding.requireUnusedForUpgrade(archive);
+        }
         network.fleet().actAsCoordinator();
         MoveRegister moves = new MoveRegister(data.resolve(MOVES_FILE), settings.seats());
         ExecutorService planning = resources.add(Executors.newSingleThreadExecutor(LowPriority.threads("plan", 5)));

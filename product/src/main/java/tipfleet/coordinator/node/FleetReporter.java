@@ -54,6 +54,11 @@ final class FleetReporter {
         return latest;
     }
 
+    /** Whoever has been told of a change must not then be shown the fleet without it. */
+    synchronized void forgetObservation() {
+        latest = null;
+    }
+
     FleetView view() {
         Observation seen = observe();
         FleetStatus status = seen.status();

@@ -36,7 +36,7 @@ final class ClaimTimer {
     }
 
     /** @param maySeed this member has a log, or an operator has asked for a restore */
-    boolean isDue(Map<String, MemberStatus> peers, boolean maySeed, long nowNanos) {
+    boolean isDue(Map<String, MemberStatus> peers, boolean maySeed, long syncNanos, long nowNanos) {
         if (obstacle(peers, maySeed).isPresent()) {
             holdOffUntil(nowNanos);
             return false;
@@ -50,7 +50,7 @@ final class ClaimTimer {
         long patience = running >= group.majority()
                 ? ELECTION_NANOS
                 : peers.size() < group.peers().size() ? ABSENT_PEER_NANOS : 0;
-        return nowNanos - unhinderedSinceNanos >= patience + earlierInTurn * TURN_NANOS;
+        return nowNanos - unhinderedSinceNanos >= (patience == 0 ? 0 : SlowDisks.stretch(patience, syncNanos)) + earlierInTurn * SlowDisks.stretch(TURN_NANOS, syncNanos);
     }
 
     /** Why this member cannot found a generation now, in words for the operator. */

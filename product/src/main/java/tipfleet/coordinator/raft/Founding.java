@@ -35,7 +35,6 @@ final class Founding {
     static final long GATHER_NANOS = SECONDS.toNanos(2);
     static final long ARCHIVE_PATIENCE_NANOS = SECONDS.toNanos(10);
 
-    /** Long enough for a member to sync a slow disk twice. */
     private static final long MAJORITY_PATIENCE_NANOS = SECONDS.toNanos(4);
 
     /** Then another member has a turn, in case only this one is cut off from the archive. */
@@ -117,7 +116,7 @@ final class Founding {
     }
 
     /** @param restoring an operator allows a founding in which no member has a log */
-    Progress advance(boolean restoring) {
+    Progress advance(boolean restoring, long syncNanos) {
         long now = member.nanos();
         if (contradicted || !allAnswersAreCurrent()) {
             return new Abandoned("a node restarted after it had answered");
@@ -129,7 +128,7 @@ final class Founding {
         boolean gathered = majorityAtNanos.isPresent() && now - majorityAtNanos.getAsLong() >= GATHER_NANOS;
         callArchive(gathered, now);
         Progress progress = gathered ? decide(restoring, now) : new Pending();
-        long limit = majorityAtNanos.isPresent() ? ATTEMPT_NANOS : MAJORITY_PATIENCE_NANOS;
+        long limit = SlowDisks.stretch(majorityAtNanos.isPresent() ? ATTEMPT_NANOS : MAJORITY_PATIENCE_NANOS, syncNanos);
         return progress instanceof Pending && now - begunNanos > limit ? new Abandoned(obstacle()) : progress;
     }
 

@@ -24,6 +24,11 @@ final class PeerWatch {
         peers.put(peer, new Heard(status, nowNanos));
     }
 
+    /** The slowest sync that any linked peer last reported, however long ago. */
+    synchronized long slowestSyncNanos() {
+        return peers.values().stream().mapToLong(heard -> heard.status().slowestSyncNanos()).max().orElse(0);
+    }
+
     synchronized void lost(String peer) {
         peers.remove(peer);
     }
@@ -31,11 +36,15 @@ final class PeerWatch {
     synchronized NavigableMap<String, MemberStatus> recent(long nowNanos) {
         NavigableMap<String, MemberStatus> recent = new TreeMap<>();
         peers.forEach((peer, heard) -> {
-            if (nowNanos - heard.atNanos() < FRESH_NANOS) {
+            if (nowNanos - heard.atNanos() < freshNanos(heard.status())) {
                 recent.put(peer, heard.status());
             }
         });
         return recent;
+    }
+
+    private static long freshNanos(MemberStatus status) {
+        return status.hasLeader() ? FRESH_NANOS : SlowDisks.stretch(FRESH_NANOS, status.slowestSyncNanos());
     }
 
     /** The suitable follower with the quickest disk, among those that have entries of this term. */

@@ -32,6 +32,7 @@ import tipfleet.protocol.ledger.Bytes;
 public final class RaftMember {
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
     private static final long PULSE_NANOS = MILLISECONDS.toNanos(50);
+    private static final long HUNG_NANOS = MILLISECONDS.toNanos(1000);
     /** Messages beyond this many, waiting for a stuck disk, are dropped. */
     private static final int INBOX_LIMIT = 256;
 
@@ -63,6 +64,7 @@ public final class RaftMember {
     private final MemberLifecycle lifecycle;
     private final PeerWatch peers = new PeerWatch();
     private final TransferPolicy transferPolicy = new TransferPolicy();
+    private final Stalemate stalemate;
     private final Semaphore inbox = new Semaphore(INBOX_LIMIT);
 
     /** Gives a member of a new cluster its empty log. Nothing else does, so empty disks never found a cluster. */
@@ -84,6 +86,7 @@ public final class RaftMember {
         this.sender =
                 new PeerSender(group, host.network(), numbers, host.random().nextLong());
         this.roundTrips = new RoundTrips(group);
+        this.stalemate = new Stalemate(group);
         this.lifecycle = new MemberLifecycle(
                 new MemberContext(group, host, machine, listener, states, numbers, sender, peers, roundTrips));
     }
@@ -153,8 +156,15 @@ public final class RaftMember {
         return lifecycle.status();
     }
 
+    /** Empty too while this member's disk hangs, since it would not learn of an election. */
     public Optional<String> leader() {
-        return Optional.ofNullable(lifecycle.consensus()).map(Consensus::leader);
+        return isHung() ? Optional.empty() : Optional.ofNullable(lifecycle.consensus()).map(Consensus::leader);
+    }
+
+    /** Whether the log's thread has stood still for a second longer than it takes the others to replace a leader. */
+    public boolean isHung() {
+        Consensus running = lifecycle.consensus();
+        return running != null && running.isStuck(host.pulseThread().nanos() - HUNG_NANOS, status().syncNanos());
     }
 
     /** This member, and the peers that it has heard from lately. */
@@ -277,8 +287,12 @@ public final class RaftMember {
 
     private void tick() {
         lifecycle.tick();
-        handOverTo(transferPolicy.betterThan(
-                status(), peers.recent(host.pulseThread().nanos()).values()));
+        long now = host.pulseThread().nanos();
+        Collection<MemberStatus> heard = peers.recent(now).values();
+        if (stalemate.hasLasted(status(), heard, now)) {
+            lifecycle.foundAbove(0, "a waiting node cannot rejoin it, and too few of the others work");
+        }
+        handOverTo(transferPolicy.betterThan(status(), heard));
         host.logThread().schedule(this::tick, PeerWatch.HELLO_NANOS);
     }
 

@@ -84,7 +84,7 @@ final class Recovery {
     void tick() throws IOException {
         if (founding != null) {
             founding.ask();
-        } else if (timer.isDue(heard(), maySeed(), member.nanos())) {
+        } else if (timer.isDue(heard(), maySeed(), syncNanos(), member.nanos())) {
             claim();
         }
         member.sender().broadcast(rejoin.inquiry());
@@ -140,7 +140,7 @@ final class Recovery {
 
     private Optional<Entrance> advance(Founding attempt) throws IOException {
         Generation generation = attempt.generation();
-        switch (attempt.advance(restoring.getAsBoolean())) {
+        switch (attempt.advance(restoring.getAsBoolean(), syncNanos())) {
             case Founding.Pending _ -> {}
             case Founding.Outbid(int number) -> claimAbove(number);
             case Founding.Abandoned(String reason) -> abandon(reason);
@@ -171,7 +171,7 @@ final class Recovery {
             stopFor(generation);
         }
         if (generation.equals(stoppedFor)) {
-            founderSilentAtNanos = member.nanos() + FOUNDER_SILENCE_NANOS;
+            founderSilentAtNanos = member.nanos() + SlowDisks.stretch(FOUNDER_SILENCE_NANOS, syncNanos());
             timer.holdOffUntil(founderSilentAtNanos);
             Checkpoint state = log.position().isAfter(claim.have()) ? state() : null;
             member.sender().send(founder, new Stopped(generation, claim.again(), nonce, log.isBlank(), state));
@@ -195,6 +195,10 @@ final class Recovery {
 
     private Checkpoint state() {
         return new Checkpoint(log.position(), member.states().replay(log.image()));
+    }
+
+    private long syncNanos() {
+        return Math.max(log.slowestSyncNanos(), member.peers().slowestSyncNanos());
     }
 
     private boolean maySeed() {

@@ -56,6 +56,7 @@ public final class CoordinatorLinks implements AutoCloseable {
             Consumer<Outbox<U>> onClosed) {
         book = new AddressBook(seats);
         LinkHandler<D, U> handler = new Receiver<>(onOpened, receiver, onClosed);
+        network.fleet().expectSeats(book.seats().size());
         dialers = new SeatDialers(
                 book, book.seats(), (seat, node) -> network.dial(loops, Ports.internal(node), service, handler));
         dialers.refresh();

@@ -84,6 +84,7 @@ public final class TipPolls implements Witnesses, AutoCloseable {
     private TipPolls(Network network, EventLoop loop, Seats seats, Service<Poll, ForPoller> service) {
         this.loop = loop;
         book = new AddressBook(seats);
+        network.fleet().expectSeats(book.seats().size());
         poller = new TipPoller(book.seats(), Machine.ID, new Host());
         timer = new DeadlineTimer(loop, this::nextDeadlineNanos, this::tick);
         wake = Lifecycle.orCrash(() -> timer.run(_ -> {}));

@@ -1,5 +1,8 @@
 package tipfleet.runtime.net;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +17,7 @@ import tipfleet.runtime.os.SetupException;
 
 /**
  * The fleet that this process belongs to. It comes from the data folder. A process whose folder has none, or that has no
- * folder, takes it from the first coordinator that it reaches. It never changes afterwards.
+ * folder, takes it from most of the coordinator nodes, since one of them may be a stray. It never changes afterwards.
  */
 public final class FleetIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(FleetIdentity.class);
@@ -23,6 +26,10 @@ public final class FleetIdentity {
 
     private final CompletableFuture<FleetId> id = new CompletableFuture<>();
     private final List<DataDirectory> folders = new CopyOnWriteArrayList<>();
+    /** The id that each coordinator node last gave, by the service and then the address that was dialled. */
+    private final Map<String, Map<String, FleetId>> offers = new HashMap<>();
+
+    private volatile int seats = 1;
     private volatile boolean coordinator;
     private volatile boolean needsProof;
 
@@ -57,7 +64,7 @@ public final class FleetIdentity {
                 Thread.sleep(delay);
                 for (String last = ""; id() == null; Thread.sleep(RETRY)) {
                     try {
-                        adopt(search.find());
+                        adopt(requireUndisputed(search.find()));
                     } catch (IOException | SetupException e) {
                         if (!last.equals(e.getMessage())) {
                             LOG.warn("this node has joined no fleet yet: {}", e.getMessage());
@@ -85,6 +92,30 @@ public final class FleetIdentity {
         } catch (IOException e) {
             LOG.warn("cannot label the data folder with the fleet's id, and will try again: {}", e.toString());
         }
+    }
+
+    /** Call it before dialling the coordinator, with the number of its nodes. */
+    public void expectSeats(int count) {
+        seats = count;
+    }
+
+    /** A coordinator node has given its id. One node may be dialled at several ports, but at one for each service. */
+    synchronized void offered(String service, String node, FleetId fleet) {
+        Map<String, FleetId> byNode = offers.computeIfAbsent(service, _ -> new HashMap<>());
+        byNode.put(node, fleet);
+        if (Collections.frequency(byNode.values(), fleet) > seats / 2) {
+            adopt(fleet);
+        }
+    }
+
+    /** A mistyped archive may be another fleet's, as a lone coordinator node may be. */
+    private synchronized FleetId requireUndisputed(FleetId found) throws IOException {
+        List<FleetId> given = offers.values().stream().flatMap(byNode -> byNode.values().stream()).toList();
+        if (!given.isEmpty() && !given.contains(found)) {
+            throw new IOException("the archive is of fleet " + found + ", and the only coordinator nodes that have answered are of fleet " + given.getFirst()
+                    + ". Check --archive, or stop the stray node and restart this one");
+        }
+        return found;
     }
 
     boolean isHeldBack() {

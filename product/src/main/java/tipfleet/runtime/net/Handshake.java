@@ -42,7 +42,7 @@ import tipfleet.runtime.os.LogLimiter;
  * </pre>
  *
  * A proof is the HMAC-SHA256 of all that both ends have sent before it. A fleet of 0 is a node that has none yet. It is
- * refused by every node that has one, takes a coordinator's id from the refusal, and dials again. Two nodes that both
+ * refused by every node that has one, notes a coordinator's id from the refusal, and dials again. Two nodes that both
  * have none may link, until either gets one.
  */
 public abstract sealed class Handshake extends ByteToMessageDecoder {
@@ -273,7 +273,8 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                                 + ". If this node is the stray, start it again on an empty data folder");
             } else {
                 if (ours == NO_FLEET && isCoordinator) {
-                    Thread.startVirtualThread(() -> network.fleet().adopt(new FleetId(theirs)));
+                    String node = String.valueOf(context.channel().remoteAddress());
+                    Thread.startVirtualThread(() -> network.fleet().offered(name, node, new FleetId(theirs)));
                 }
                 context.close();
             }

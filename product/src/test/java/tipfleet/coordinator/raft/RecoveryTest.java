@@ -375,6 +375,57 @@ class RecoveryTest {
         assertThat(cluster.machines).allMatch(SimulatedMachine::votes);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1400, 2000, 4000})
+    void slowDisksFoundAGenerationInAFewDozenSyncs(int syncMillis) {
+        for (int seed = 0; seed < 6; seed++) {
+            SimulatedCluster cluster = SimulatedCluster.started(seed % 2 == 0 ? 3 : 5, seed);
+            cluster.machines.forEach(machine -> machine.syncNanos = millis(syncMillis));
+            restartAll(cluster, disks(cluster));
+            cluster.awaitProgress(FOUNDING_MILLIS + 40L * syncMillis);
+        }
+    }
+
+    @Test
+    void aRestartWhileAnotherMembersDiskHangsNeedsNoOperator() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine restarted = cluster.followers().getLast();
+        cluster.followers().getFirst().syncNanos = millis(600_000);
+        cluster.run(2000);
+
+        restart(restarted, restarted.disk);
+
+        cluster.await("it votes", 3000 + FOUNDING_MILLIS, restarted::votes);
+        cluster.awaitProgress(1000);
+    }
+
+    @Test
+    void aRestartWhileAnotherMemberReachesOnlyTheLeaderNeedsNoOperator() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine restarted = cluster.followers().getLast();
+        SimulatedMachine cutOff = cluster.followers().getFirst();
+        cluster.cut(cutOff, restarted);
+        cluster.cut(restarted, cutOff);
+        cutOff.client().reach = new Reach(0, false);
+
+        restart(restarted, restarted.disk);
+
+        cluster.await("it votes", 3000 + FOUNDING_MILLIS, restarted::votes);
+        cluster.run(30_000);
+        assertThat(cluster.archive.claims()).hasSize(2);
+    }
+
+    @Test
+    void aLeaderWhoseDiskHangsStopsCallingItselfTheLeader() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine hung = cluster.leader();
+        hung.syncNanos = millis(600_000);
+
+        cluster.run(2000);
+
+        assertThat(hung.member().leader()).isEmpty();
+    }
+
     private static int generationOfLeader(SimulatedCluster cluster) {
         return Terms.generation(cluster.leader().client().leadingTerm());
     }
