@@ -79,6 +79,18 @@ class AdminIT {
     }
 
     @Test
+    void theStatusShowsADrainAsSoonAsItIsConfirmed() throws Exception {
+        String replica = fleet.replicas.getFirst().id;
+        for (int change = 1; change <= 20; change++) {
+            boolean drained = change % 2 == 1;
+            fleet.admin.setDrained(replica, drained);
+
+            assertThat(fleet.admin.fleet().replicas()).anyMatch(each -> each.id().equals(replica) && each.drained() == drained);
+        }
+        fleet.advance();
+    }
+
+    @Test
     void everyReplicaIsToldWhomToPullFrom() {
         until(
                 "each has the other three",

@@ -32,7 +32,8 @@ final class MoveRegister {
         this.file = file;
         this.book = new AddressBook(seats);
         if (Files.exists(file)) {
-            book.learn(read(file));
+            // Learning stores them again, which gives a checksum to the file of an earlier release.
+            learn(read(file));
         }
     }
 

@@ -1,0 +1,12 @@
+# The upgrade from 0.4.0 took an archive that was in use, and threw its own log away
+
+Found by a model that tested backups and upgrades. An upgrade was tried, undone by putting the folders back, and done again later with the same archive. The tip went from block 30 to 20. With another fleet's archive, it took that fleet's id and chain.
+
+**Cause.** A folder of 0.4.0 took any marker's id, and any record outranks a log of 0.4.0.
+
+**Fix.** Such a folder refuses an archive that has a record, with status 2 and before its log is converted. An upgrade writes no record until every node has joined, so it never refuses its own. If the archive is away at the start, the same check
+runs before the id is taken. Comparing the record's chain with the folder's was rejected: two fleets of one ledger pass that test.
+
+**Cost.** A node whose folder goes back to before the upgrade must be started on an empty folder.
+
+**Test.** `FleetFoundingTest.anUpgradeRefusesAnArchiveThatHasARecord`.
