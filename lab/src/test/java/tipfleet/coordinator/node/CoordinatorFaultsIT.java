@@ -230,6 +230,20 @@ class CoordinatorFaultsIT {
         fleet.advance();
     }
 
+    @Test
+    void nodesThatCannotDialThemselvesProveTipsWithOneDead() throws Exception {
+        fleet.coordinators().forEach(LocalNode::kill);
+        for (LocalNode node : fleet.others(fleet.coordinators().getFirst())) {
+            String own = node.id() + "=" + node.endpoint();
+            String nowhere = node.id() + "=127.0.0.1:" + FreePorts.findRange(Ports.PER_NODE);
+            node.start(builder -> builder.command().replaceAll(word -> word.replace(own, nowhere)));
+        }
+
+        fleet.advance();
+
+        until("the replicas hear that it is served", () -> fleet.replicas.stream().allMatch(replica -> replica.standing.servedEpoch() == 2));
+    }
+
     private boolean votes(LocalNode node) throws Exception {
         return fleet.ownViewOf(node).coordinators().stream()
                 .anyMatch(member -> member.id().equals(node.id())

@@ -159,12 +159,16 @@ final class HollowFleet implements AutoCloseable {
 
     /** Returns the term of that leader. */
     long cutReplicasOffFromLeader() throws Exception {
-        long term = admin.fleet().coordinators().stream()
+        long term = term();
+        replicas.forEach(replica -> replica.cutOffFromTerm = term);
+        return term;
+    }
+
+    long term() throws Exception {
+        return admin.fleet().coordinators().stream()
                 .mapToLong(node -> Terms.of(node.generation(), node.term()))
                 .max()
                 .orElseThrow();
-        replicas.forEach(replica -> replica.cutOffFromTerm = term);
-        return term;
     }
 
     /** The feed dials afresh, and for this node it gets a port that is ours and never answers. */

@@ -43,6 +43,8 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
     volatile boolean stuck;
     /** Nothing passes between it and the leader of this term. */
     volatile long cutOffFromTerm;
+    /** What the leader of this term sends takes a second. */
+    volatile long farFromTerm;
 
     private final TipPolls polls;
     private final EventLoop loop;
@@ -140,7 +142,12 @@ final class HollowReplica implements SessionEffects, AutoCloseable {
                     link.send(renewal);
                 }
             };
-            handle(now -> session.receive(uplink, message, now));
+            Runnable delivery = () -> handle(now -> session.receive(uplink, message, now));
+            if (term == farFromTerm) {
+                loop.schedule(delivery, Timing.SECOND, NANOSECONDS);
+            } else {
+                delivery.run();
+            }
         }
     }
 

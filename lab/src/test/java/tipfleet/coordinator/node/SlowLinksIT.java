@@ -93,6 +93,15 @@ class SlowLinksIT {
         }
     }
 
+    @Test
+    void aLeaderThatIsTooFarFromTheReplicasHandsOver() throws Exception {
+        long term = fleet.term();
+        fleet.replicas.forEach(replica -> replica.farFromTerm = term);
+
+        until("another leads", () -> fleet.term() > term);
+        fleet.advance();
+    }
+
     private List<String> slowAlarms() throws Exception {
         return fleet.admin.fleet().alarms().stream()
                 .filter(alarm -> alarm.code().equals("coordinator_slow"))

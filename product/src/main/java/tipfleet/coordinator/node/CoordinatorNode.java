@@ -93,11 +93,12 @@ public final class CoordinatorNode implements AutoCloseable {
                 new Random(),
                 InstantSource.system(),
  peers::holdsMovedSeat);
-        TipPolls polls = resources.add(TipPolls.start(network, fleetLoop, settings.seats()));
+        TipPolls polls = resources.add(TipPolls.ofNode(network, fleetLoop, settings.seats(), settings.id()));
         CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, polls, settings, group, raft, counters);
         member = host.member();
         FleetLinks links = new FleetLinks(host, moves.book(), counters);
         moves.onChange(links::announceMoves);
+        polls.askSelfAt(settings.id(), links.ownPolls());
 
         ApiClient api = resources.add(network.apiClient());
         FleetReporter reporter = new FleetReporter(settings.id(), host, moves.book(), api);

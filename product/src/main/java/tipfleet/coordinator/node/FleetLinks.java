@@ -1,5 +1,8 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.runtime.control.Downlink.ForPoller;
+import tipfleet.protocol.poll.Poll;
+import tipfleet.protocol.Timing;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +67,11 @@ final class FleetLinks {
                 LoadLinks.SERVICE.handledBy(loads),
                 TipPolls.REPLICA_SERVICE.handledBy(replicaPolls),
                 TipPolls.GATEWAY_SERVICE.handledBy(gatewayPolls));
+    }
+
+    /** Answers this node's own polls. */
+    LinkHandler<Poll, ForPoller> ownPolls() {
+        return gatewayPolls;
     }
 
     void announceMoves() {
@@ -153,7 +161,11 @@ final class FleetLinks {
                 host.post(now -> coordinator.fromReplica(connection, message, now));
                 return;
             }
-            connection.heardAt.setRelease(MonotonicClock.nanos());
+            long arrived = MonotonicClock.nanos();
+            // Over a slow path renewals still arrive, but the leader takes none, and so does not reach that replica.
+            if (message instanceof ToCoordinator.Renewal renewal && arrived - renewal.heardStamp() < Timing.SILENCE) {
+                connection.heardAt.setRelease(arrived);
+            }
             if (connection.unread.getAndSet(message) == null) {
                 host.post(now -> coordinator.fromReplica(
                         connection, Objects.requireNonNull(connection.unread.getAndSet(null)), now));

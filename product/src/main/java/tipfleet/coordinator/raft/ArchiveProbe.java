@@ -3,37 +3,49 @@ package tipfleet.coordinator.raft;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Finds out, for a follower whose leader cannot write to the archive, whether it could. It writes its generation's claim
- * again, which changes nothing. Owned by the log's thread.
+ * While a leader or a founder cannot use the archive, finds out whether this member could. It does what a founder does, with
+ * a claim of number 0, which outbids nobody. Owned by the log's thread.
  */
 final class ArchiveProbe {
+    private static final Generation NO_GENERATION = new Generation(0, 0);
     private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
     private final MemberContext member;
     private boolean busy;
+    private boolean succeeded;
     private long nextAtNanos = Long.MIN_VALUE;
-    private long trustedUntilNanos = Long.MIN_VALUE;
 
     ArchiveProbe(MemberContext member) {
         this.member = member;
     }
 
-    void tick(Generation generation) {
-        if (!busy
-                && member.nanos() >= nextAtNanos
-                && member.peers().recent(member.nanos()).values().stream().anyMatch(peer -> peer.archiveTrouble() != null)) {
-            busy = true;
-            ArchiveCall.then(member.host().archive().writeClaim(generation), member.host().logThread(), _ -> ended(true), _ -> ended(false));
+    /** @param have where this member's log ends */
+    void tick(LogPosition have) {
+        if (busy || member.nanos() < nextAtNanos) {
+            return;
         }
+        if (member.peers().recent(member.nanos()).values().stream().allMatch(peer -> peer.archiveTrouble() == null)) {
+            succeeded = false;
+            return;
+        }
+        busy = true;
+        RecoveryArchive archive = member.host().archive();
+        TaskThread thread = member.host().logThread();
+        ArchiveCall.then(
+                archive.writeClaim(NO_GENERATION),
+                thread,
+                _ -> ArchiveCall.then(archive.list(NO_GENERATION, have), thread, _ -> ended(true), _ -> ended(false)),
+                _ -> ended(false));
     }
 
-    boolean succeededLately() {
-        return member.nanos() < trustedUntilNanos;
+    /** Whether a peer has trouble with the archive, and this member's last try had none. */
+    boolean succeeded() {
+        return succeeded;
     }
 
-    private void ended(boolean succeeded) {
+    private void ended(boolean well) {
         busy = false;
+        succeeded = well;
         nextAtNanos = member.nanos() + INTERVAL_NANOS;
-        trustedUntilNanos = succeeded ? nextAtNanos + INTERVAL_NANOS : Long.MIN_VALUE;
     }
 }

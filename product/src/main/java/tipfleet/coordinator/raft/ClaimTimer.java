@@ -20,7 +20,7 @@ final class ClaimTimer {
     /** Peers that are a majority by themselves are probably in an election. */
     private static final long ELECTION_NANOS = SECONDS.toNanos(3);
 
-    /** Members take turns by name. Three hellos show the next in turn that the last has begun. */
+    /** Members take turns by name, and those that are known to reach the archive go first. Three hellos show the next in turn that the last has begun. */
     private static final long TURN_NANOS = MILLISECONDS.toNanos(600);
 
     private final Group group;
@@ -36,7 +36,7 @@ final class ClaimTimer {
     }
 
     /** @param maySeed this member has a log, or an operator has asked for a restore */
-    boolean isDue(Map<String, MemberStatus> peers, boolean maySeed, long syncNanos, long nowNanos) {
+    boolean isDue(Map<String, MemberStatus> peers, boolean maySeed, boolean reachesArchive, long syncNanos, long nowNanos) {
         if (obstacle(peers, maySeed).isPresent()) {
             holdOffUntil(nowNanos);
             return false;
@@ -44,13 +44,14 @@ final class ClaimTimer {
         long running =
                 peers.values().stream().filter(peer -> peer.role().votes()).count();
         long earlierInTurn = peers.entrySet().stream()
-                .filter(peer -> peer.getKey().compareTo(group.self()) < 0
-                        && !peer.getValue().role().votes())
+                .filter(peer -> !peer.getValue().role().votes())
+                .filter(peer -> peer.getValue().reachesArchive() == reachesArchive ? peer.getKey().compareTo(group.self()) < 0 : !reachesArchive)
                 .count();
         long patience = running >= group.majority()
                 ? ELECTION_NANOS
                 : peers.size() < group.peers().size() ? ABSENT_PEER_NANOS : 0;
-        return nowNanos - unhinderedSinceNanos >= (patience == 0 ? 0 : SlowDisks.stretch(patience, syncNanos)) + earlierInTurn * SlowDisks.stretch(TURN_NANOS, syncNanos);
+        long forPeers = patience == 0 ? 0 : SlowDisks.stretch(patience, syncNanos);
+        return nowNanos - unhinderedSinceNanos >= forPeers + earlierInTurn * SlowDisks.stretch(TURN_NANOS, syncNanos);
     }
 
     /** Why this member cannot found a generation now, in words for the operator. */

@@ -40,6 +40,12 @@ final class Founding {
     /** Then another member has a turn, in case only this one is cut off from the archive. */
     private static final long ATTEMPT_NANOS = SECONDS.toNanos(20);
 
+    /** The peers try the archive only once they hear that the founder cannot use it. */
+    private static final long PROBE_NANOS = SECONDS.toNanos(3);
+
+    /** If the archive has merely returned to all, the founder's own retry succeeds before then. */
+    private static final long YIELD_NANOS = SECONDS.toNanos(2);
+
     private static final long ARCHIVE_RETRY_NANOS = MILLISECONDS.toNanos(500);
 
     sealed interface Progress {}
@@ -73,6 +79,8 @@ final class Founding {
     private long archiveRetryAtNanos;
     private @Nullable Listing listing;
     private @Nullable String archiveTrouble;
+    private long troubledSinceNanos;
+    private long aloneWithoutArchiveSinceNanos;
 
     /** @param own the founder's own answer, for which it has stored the claim */
     Founding(MemberContext member, Stopped own, Checkpoint ownState, Runnable onArchiveReply) {
@@ -80,6 +88,7 @@ final class Founding {
         this.generation = own.generation();
         this.begunNanos = member.nanos();
         this.archiveRetryAtNanos = begunNanos;
+        this.aloneWithoutArchiveSinceNanos = begunNanos;
         this.onArchiveReply = onArchiveReply;
         this.newest = ownState;
         this.source = "the log of " + member.group().self();
@@ -121,6 +130,11 @@ final class Founding {
         if (contradicted || !allAnswersAreCurrent()) {
             return new Abandoned("a node restarted after it had answered");
         }
+        if (archiveTrouble == null || !peerReachesArchive()) {
+            aloneWithoutArchiveSinceNanos = now;
+        } else if (now - aloneWithoutArchiveSinceNanos >= YIELD_NANOS) {
+            return new Abandoned("another node can use the archive, and this one cannot: " + archiveTrouble);
+        }
         if (majorityAtNanos.isEmpty() && answers.size() >= member.group().majority()) {
             majorityAtNanos = OptionalLong.of(now);
             ask();
@@ -130,6 +144,12 @@ final class Founding {
         Progress progress = gathered ? decide(restoring, now) : new Pending();
         long limit = SlowDisks.stretch(majorityAtNanos.isPresent() ? ATTEMPT_NANOS : MAJORITY_PATIENCE_NANOS, syncNanos);
         return progress instanceof Pending && now - begunNanos > limit ? new Abandoned(obstacle()) : progress;
+    }
+
+    /** Why its last call to the archive failed, if it did. */
+    @Nullable
+    String archiveTrouble() {
+        return archiveTrouble;
     }
 
     /** What the founding is waiting for, in words. */
@@ -169,6 +189,9 @@ final class Founding {
 
     private boolean mayGoOnWithoutArchive(long now) {
         if (now - begunNanos < ARCHIVE_PATIENCE_NANOS
+                || now - troubledSinceNanos < PROBE_NANOS
+                || archiveTrouble == null
+                || peerReachesArchive()
                 || !silentMembers().isEmpty()
                 || membersWithLogs() < member.group().majority()) {
             return false;
@@ -236,6 +259,7 @@ final class Founding {
 
     private void archiveReplied(@Nullable String trouble) {
         archiveBusy = false;
+        troubledSinceNanos = archiveTrouble == null ? member.nanos() : troubledSinceNanos;
         archiveTrouble = trouble;
         onArchiveReply.run();
     }
@@ -245,6 +269,11 @@ final class Founding {
             newest = offered;
             source = from;
         }
+    }
+
+    /** Then that peer must found, since every disk may be older than the archive's record. */
+    private boolean peerReachesArchive() {
+        return member.peers().recent(member.nanos()).values().stream().anyMatch(MemberStatus::reachesArchive);
     }
 
     private long newestTerm() {

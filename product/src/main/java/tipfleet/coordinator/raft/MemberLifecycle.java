@@ -95,10 +95,7 @@ final class MemberLifecycle {
                 recovery.tick();
             }
         });
-        Consensus running = consensus;
-        if (running != null) {
-            archiveProbe.tick(running.generation());
-        }
+        archiveProbe.tick(log.position());
         obstacle = recovery == null ? null : recovery.obstacle();
         announce();
     }
@@ -322,14 +319,15 @@ final class MemberLifecycle {
                 log.slowestSyncNanos(),
                 member.listener().reach(),
                 member.roundTrips().slowPeers(),
+                member.roundTrips().linkedPeers(),
                 diskTrouble,
-                running == null ? null : running.archiveTrouble(),
-                archiveProbe.succeededLately(),
+                running != null ? running.archiveTrouble() : recovery == null ? null : recovery.archiveTrouble(),
+                archiveProbe.succeeded(),
                 Release.VERSION);
     }
 
     private Recovery newRecovery() {
-        return new Recovery(member, log, () -> member.nanos() < restoreUntilNanos, this::advance);
+        return new Recovery(member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe::succeeded, this::advance);
     }
 
     private DurableLog openLog() throws IOException {

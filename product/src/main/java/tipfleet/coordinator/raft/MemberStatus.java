@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param syncNanos the quickest of its last few disk syncs
  * @param slowestSyncNanos the slowest of them
  * @param slowPeers those whose answers take far longer than a quorum's
+ * @param linkedPeers how many have answered it lately. Nodes of 0.5.0 give 0
  * @param diskTrouble why it cannot write its log, and so has stepped aside
- * @param archiveTrouble why it, as leader, could not write its last record
- * @param reachesArchive it has just written to the archive, which it tries only while its leader cannot
+ * @param archiveTrouble why it could not write its last record as leader, or use the archive in its last founding
+ * @param reachesArchive it has just used the archive, which it tries only while a peer has trouble with it
  * @param version its release
  */
 public record MemberStatus(
@@ -30,6 +31,7 @@ public record MemberStatus(
         long slowestSyncNanos,
         Reach reach,
         List<String> slowPeers,
+        int linkedPeers,
         @Nullable String diskTrouble,
         @Nullable String archiveTrouble,
         boolean reachesArchive,

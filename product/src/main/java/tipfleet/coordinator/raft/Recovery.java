@@ -43,6 +43,7 @@ final class Recovery {
     private final DurableLog log;
     private final ClaimTimer timer;
     private final BooleanSupplier restoring;
+    private final BooleanSupplier reachesArchive;
     private final Runnable onArchiveReply;
     private long nonce;
     private Rejoin rejoin;
@@ -52,9 +53,11 @@ final class Recovery {
     private @Nullable Seed seed;
     private int highestNumberHeard;
     private @Nullable String lastFailure;
+    private @Nullable String lastArchiveTrouble;
 
     /** @param restoring whether an operator allows a founding in which no member has a log */
-    Recovery(MemberContext member, DurableLog log, BooleanSupplier restoring, Runnable onArchiveReply) {
+    Recovery(MemberContext member, DurableLog log, BooleanSupplier restoring, BooleanSupplier reachesArchive, Runnable onArchiveReply) {
+        this.reachesArchive = reachesArchive;
         this.member = member;
         this.log = log;
         this.onArchiveReply = onArchiveReply;
@@ -81,10 +84,16 @@ final class Recovery {
                 .orElse(lastFailure == null ? "it is about to found a new generation" : lastFailure);
     }
 
+    /** It outlasts the founding, so that the peers go on finding out which of them should found. */
+    @Nullable
+    String archiveTrouble() {
+        return founding == null ? lastArchiveTrouble : founding.archiveTrouble();
+    }
+
     void tick() throws IOException {
         if (founding != null) {
             founding.ask();
-        } else if (timer.isDue(heard(), maySeed(), syncNanos(), member.nanos())) {
+        } else if (timer.isDue(heard(), maySeed(), reachesArchive.getAsBoolean(), syncNanos(), member.nanos())) {
             claim();
         }
         member.sender().broadcast(rejoin.inquiry());
@@ -101,6 +110,7 @@ final class Recovery {
         if (founding != null) {
             lastFailure = "it could not found generation " + founding.generation().number() + ": " + reason;
             LOG.warn("{}", lastFailure);
+            lastArchiveTrouble = founding.archiveTrouble();
             founding = null;
             timer.holdOffUntil(member.nanos() + TURN_OF_OTHERS_NANOS);
         }

@@ -48,6 +48,7 @@ final class RoundTrips {
     private final int peersInQuorum;
     private final Map<String, Samples> peers = new TreeMap<>();
     private volatile long quorumNanos;
+    private volatile int linkedPeers;
     private volatile List<String> slowPeers = List.of();
 
     RoundTrips(Group group) {
@@ -70,6 +71,7 @@ final class RoundTrips {
                 .mapToLong(Samples::quickest)
                 .sorted()
                 .toArray();
+        linkedPeers = sorted.length;
         long quorum = sorted.length == 0 ? 0 : sorted[Math.min(peersInQuorum, sorted.length) - 1];
         quorumNanos = Math.min(quorum, LONGEST_QUORUM_NANOS);
         slowPeers = peers.entrySet().stream()
@@ -81,6 +83,11 @@ final class RoundTrips {
     /** How long it takes to hear back from enough peers for a majority. */
     long quorumNanos() {
         return quorumNanos;
+    }
+
+    /** How many have answered lately. */
+    int linkedPeers() {
+        return linkedPeers;
     }
 
     /** Includes those that have fallen silent. */

@@ -19,28 +19,49 @@ final class TransferPolicy {
     /** 1 s. When the archive returns to all, the leader's own retry ends its trouble before then. */
     private static final int HELLOS_ALONE_WITHOUT_ARCHIVE = 5;
 
-    private int aloneWithoutArchive;
-    private int dwarfed;
-    private int exceeded;
+    private final Streak dwarfed = new Streak(HELLOS_DWARFED);
+    private final Streak exceeded = new Streak(HELLOS_EXCEEDED);
+    private final Streak outlinked = new Streak(HELLOS_EXCEEDED);
+    private final Streak aloneWithoutArchive = new Streak(HELLOS_ALONE_WITHOUT_ARCHIVE);
     private int readersBefore;
+
+    /** Counts the rounds of hellos in a row in which something has held. */
+    private static final class Streak {
+        private final int needed;
+        private int length;
+
+        Streak(int needed) {
+            this.needed = needed;
+        }
+
+        boolean isLongEnoughAfter(boolean holds) {
+            length = holds ? Math.min(length + 1, needed) : 0;
+            return length == needed;
+        }
+    }
 
     /** Asked once for each round of hellos. Returns the test for a peer that would lead much better. */
     Predicate<MemberStatus> betterThan(MemberStatus own, Collection<MemberStatus> peers) {
         Predicate<MemberStatus> dwarfs = peer -> peer.reach().dwarfs(own.reach());
         Predicate<MemberStatus> exceeds = peer -> peer.reach().exceeds(own.reach());
+        // A follower that hears no leader names an old tip, so a front that reaches it and one other proves nothing.
+        Predicate<MemberStatus> outlinks = peer -> peer.linkedPeers() > own.linkedPeers() && reachesEnough(peer, own);
+        Predicate<MemberStatus> couldRecord = peer -> own.archiveTrouble() != null && peer.reachesArchive() && reachesEnough(peer, own);
         // In a storm of joins the leader, being the busiest, takes its links last.
         boolean gaining = own.reach().readers() > readersBefore;
         readersBefore = own.reach().readers();
-        dwarfed = peers.stream().anyMatch(dwarfs) && !gaining ? Math.min(dwarfed + 1, HELLOS_DWARFED) : 0;
-        exceeded = peers.stream().anyMatch(exceeds) && !gaining ? Math.min(exceeded + 1, HELLOS_EXCEEDED) : 0;
-        Predicate<MemberStatus> couldRecord = peer -> own.archiveTrouble() != null && peer.reachesArchive() && reachesEnough(peer, own);
-        aloneWithoutArchive = peers.stream().anyMatch(couldRecord) ? Math.min(aloneWithoutArchive + 1, HELLOS_ALONE_WITHOUT_ARCHIVE) : 0;
-        if (dwarfed == HELLOS_DWARFED) {
+        boolean isDwarfed = dwarfed.isLongEnoughAfter(peers.stream().anyMatch(dwarfs) && !gaining);
+        boolean isExceeded = exceeded.isLongEnoughAfter(peers.stream().anyMatch(exceeds) && !gaining);
+        boolean isOutlinked = outlinked.isLongEnoughAfter(peers.stream().anyMatch(outlinks));
+        boolean isAlone = aloneWithoutArchive.isLongEnoughAfter(peers.stream().anyMatch(couldRecord));
+        if (isDwarfed) {
             return dwarfs;
-        } else if (aloneWithoutArchive == HELLOS_ALONE_WITHOUT_ARCHIVE) {
-            return couldRecord;
-        } else if (exceeded == HELLOS_EXCEEDED) {
+        } else if (isExceeded) {
             return exceeds;
+        } else if (isOutlinked) {
+            return outlinks;
+        } else if (isAlone) {
+            return couldRecord;
         }
         return peer -> own.syncNanos() > SLOW_SYNC_NANOS
                 && peer.slowestSyncNanos() <= own.syncNanos() / QUICKER_BY
@@ -49,6 +70,6 @@ final class TransferPolicy {
 
     /** Whether it could take over from the other, and not have to hand back. */
     static boolean reachesEnough(MemberStatus member, MemberStatus other) {
-        return !other.reach().exceeds(member.reach());
+        return !other.reach().exceeds(member.reach()) && (member.linkedPeers() == 0 || member.linkedPeers() >= other.linkedPeers());
     }
 }

@@ -81,7 +81,7 @@ public final class TipPolls implements Witnesses, AutoCloseable {
     private volatile long nextPoll = 1;
     private volatile PollResult latest = PollResult.NONE;
 
-    private TipPolls(Network network, EventLoop loop, Seats seats, Service<Poll, ForPoller> service) {
+    private TipPolls(Network network, EventLoop loop, Seats seats, Service<Poll, ForPoller> service, @Nullable String self) {
         this.loop = loop;
         book = new AddressBook(seats);
         network.fleet().expectSeats(book.seats().size());
@@ -90,17 +90,26 @@ public final class TipPolls implements Witnesses, AutoCloseable {
         wake = Lifecycle.orCrash(() -> timer.run(_ -> {}));
         dialers = new SeatDialers(
                 book,
-                book.seats(),
+                book.seats().stream().filter(seat -> !seat.equals(self)).toList(),
                 (seat, node) -> network.dial(loop, Ports.internal(node), service, new Replies(seat)));
     }
 
-    /** For a gateway, or a coordinator node. */
+    /** For a gateway. */
     public static TipPolls start(Network network, EventLoop loop, Seats seats) {
-        return new TipPolls(network, loop, seats, GATEWAY_SERVICE).dial();
+        return new TipPolls(network, loop, seats, GATEWAY_SERVICE, null).dial();
+    }
+
+    /** For a coordinator node, which must then call {@link #askSelfAt}. Behind a NAT it may not reach its own address. */
+    public static TipPolls ofNode(Network network, EventLoop loop, Seats seats, String self) {
+        return new TipPolls(network, loop, seats, GATEWAY_SERVICE, self).dial();
     }
 
     public static TipPolls ofReplica(Network network, EventLoop loop, Seats seats) {
-        return new TipPolls(network, loop, seats, REPLICA_SERVICE).dial();
+        return new TipPolls(network, loop, seats, REPLICA_SERVICE, null).dial();
+    }
+
+    public void askSelfAt(String self, LinkHandler<Poll, ForPoller> responder) {
+        LocalLink.open(loop, new Replies(self), responder);
     }
 
     /** A ticket for every request that has arrived by now. A result will cover it within {@link TipPoller#MAX_WAIT}. */
@@ -233,7 +242,7 @@ public final class TipPolls implements Witnesses, AutoCloseable {
         void ask(Poll poll) {
             long now = MonotonicClock.nanos();
             owingSince = Math.min(owingSince, now);
-            if (link != null && now - owingSince < REDIAL_AFTER) {
+            if (link != null && (now - owingSince < REDIAL_AFTER || link instanceof LocalLink)) {
                 link.send(poll);
             } else if (link != null) {
                 // Later, since closing calls the poller back.

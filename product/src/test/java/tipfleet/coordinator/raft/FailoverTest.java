@@ -60,6 +60,20 @@ class FailoverTest {
     }
 
     @Test
+    void aLeaderThatIsCutFromOneFollowerHandsOverToTheOtherAndStaysOut() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        SimulatedMachine cutOff = cluster.followers().getFirst();
+        SimulatedMachine between = cluster.followers().getLast();
+        cluster.cut(cluster.leader(), cutOff);
+        cluster.cut(cutOff, cluster.leader());
+
+        cluster.await("it leads", 5000, () -> between.client().leads());
+        cluster.run(20_000);
+
+        assertThat(cluster.history.termsLed).hasSize(2);
+    }
+
+    @Test
     void aLeaderWhoseDiskStaysSlowHandsOver() {
         SimulatedCluster cluster = SimulatedCluster.started(3, 1);
         SimulatedMachine slow = cluster.leader();

@@ -165,11 +165,9 @@ class FoundingTest {
 
     @Test
     void aLeaderThatAloneCannotRecordHandsOver() {
-        SimulatedArchive unreachable = new SimulatedArchive((task, delay) -> cluster.timeline.at(cluster.timeline.now() + delay, task), cluster.random);
-        unreachable.away = true;
         SimulatedMachine cutOff = cluster.followers().getFirst();
         cutOff.crash();
-        cutOff.ownArchive = unreachable;
+        cutOff.loseTheArchive();
         cutOff.start();
         for (int turn = 0; turn < 20 && !cutOff.client().leads(); turn++) {
             cluster.run(1000);

@@ -199,10 +199,12 @@ class RecoveryTest {
         restart(forgetful, new byte[0]);
         cluster.run(10_000);
         assertThat(forgetful.votes()).isFalse();
+        assertThat(cluster.history.termsLed).hasSize(1);
 
+        // The leader may now hand over to a member that reaches all the others.
         cluster.drop = (from, to, message) -> false;
         cluster.awaitProgress(2000);
-        assertThat(cluster.history.termsLed).hasSize(1);
+        assertThat(cluster.archive.claims()).hasSize(1);
     }
 
     @ParameterizedTest
@@ -424,6 +426,30 @@ class RecoveryTest {
         cluster.run(2000);
 
         assertThat(hung.member().leader()).isEmpty();
+    }
+
+    @Test
+    void aFounderThatAloneLacksTheArchiveDoesNotGoOnFromOldDisks() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.allowOldDisks();
+        List<byte[]> early = disks(cluster);
+        cluster.run(2000);
+        cluster.machines.getFirst().loseTheArchive();
+
+        restartAll(cluster, early);
+
+        cluster.awaitProgress(15_000);
+    }
+
+    @Test
+    void membersThatReachTheArchiveGetTheirTurnBeforeThoseThatDoNot() {
+        SimulatedCluster cluster = SimulatedCluster.started(5, 1);
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.machines.subList(0, 2).forEach(SimulatedMachine::loseTheArchive);
+
+        cluster.machines.subList(0, 4).forEach(SimulatedMachine::start);
+
+        cluster.awaitProgress(15_000);
     }
 
     private static int generationOfLeader(SimulatedCluster cluster) {

@@ -19,21 +19,20 @@ final class SimulatedMachine {
     byte[] disk = new byte[0];
     long calendarOffsetNanos;
     boolean holdsMovedSeat;
-    /** If set before a start, it is used in place of the cluster's. */
-    RecoveryArchive ownArchive;
-
     boolean diskFull;
     boolean diskUnreadable;
     long syncNanos = SimulatedCluster.millis(1);
 
     private final SimulatedCluster cluster;
     private final SimulatedTime timeline;
+    private RecoveryArchive archive;
     private Life process;
 
     SimulatedMachine(SimulatedCluster cluster, Group group) {
         this.cluster = cluster;
         this.timeline = cluster.timeline;
         this.group = group;
+        this.archive = cluster.archive;
         MemoryLogFile formatted = new MemoryLogFile();
         try {
             RaftMember.format(formatted);
@@ -78,6 +77,13 @@ final class SimulatedMachine {
         }
     }
 
+    /** From its next start on. The other machines still reach it. */
+    void loseTheArchive() {
+        SimulatedArchive unreachable = new SimulatedArchive((task, delay) -> timeline.at(timeline.now() + delay, task), cluster.random);
+        unreachable.away = true;
+        archive = unreachable;
+    }
+
     void crash() {
         process = null;
     }
@@ -111,7 +117,7 @@ final class SimulatedMachine {
         Life() {
             RaftMember.Host host = new RaftMember.Host(
                     this,
-                    ownArchive == null ? cluster.archive : ownArchive,
+                    archive,
                     logThread,
                     quickThread,
                     (peer, envelope) -> later(() -> cluster.transmit(SimulatedMachine.this, peer, envelope)),
