@@ -161,7 +161,7 @@ final class Leader {
     }
 
     FleetStatus.Leading report(long now) {
-        long waiting = log.successors().isEmpty() ? 0 : now - log.behindSince();
+        long waiting = log.successors().isEmpty() && !tipChange.needsArchive() ? 0 : now - log.behindSince();
         return new FleetStatus.Leading(
                 term,
                 waitingFor(),

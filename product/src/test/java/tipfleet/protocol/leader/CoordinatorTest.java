@@ -352,6 +352,7 @@ class CoordinatorTest implements Effects {
 
         assertThat(log).last().isInstanceOf(Command.ChooseTip.class);
         assertThat(coordinator.status(now).leading().waitingFor()).isEqualTo(FleetStatus.Wait.ARCHIVE);
+        assertThat(coordinator.status(now).leading().waitingNanos()).isEqualTo(5 * SECOND);
         assertThat(first.lastGrant().startedTip().block()).isEqualTo(served);
 
         coordinator.syncedEverywhere(term, records, now);
