@@ -4,9 +4,12 @@ Found by a model that tested backups and upgrades. An upgrade was tried, undone 
 
 **Cause.** A folder of 0.4.0 took any marker's id, and any record outranks a log of 0.4.0.
 
-**Fix.** Such a folder refuses an archive that has a record, with status 2 and before its log is converted. An upgrade writes no record until every node has joined, so it never refuses its own. If the archive is away at the start, the same check
-runs before the id is taken. Comparing the record's chain with the folder's was rejected: two fleets of one ledger pass that test.
+**Fix.** Such a folder refuses an archive that has a record, with status 2 and before its log is converted. An upgrade writes no record until every node has joined, so it never refuses its own. If the archive is away at the start, the check
+runs before the id is taken.
 
-**Cost.** A node whose folder goes back to before the upgrade must be started on an empty folder.
+That alone broke `UpgradeIT`, in which two nodes go back to backups from before the upgrade and must recover by themselves. So there is one exception: the archive has served the folder's tip, and its id was drawn by an upgrade with the same seats and
+addresses. Half of that id is now a hash of them. The tip alone would not do, since two fleets of one ledger pass that test.
 
-**Test.** `FleetFoundingTest.anUpgradeRefusesAnArchiveThatHasARecord`.
+**Cost.** A folder that goes back to 0.4.0 must be emptied if 0.5.0 did the upgrade, or if `--coordinators` has changed since.
+
+**Test.** `FleetFoundingTest.anUpgradeRefusesAUsedArchiveUnlessItsFolderIsAnOldCopyFromThatFleet`.

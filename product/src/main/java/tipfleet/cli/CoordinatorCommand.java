@@ -64,7 +64,7 @@ final class CoordinatorCommand implements Callable<Integer> {
         } else {
             Lifecycle.run(() -> {
                 CoordinatorNode started = CoordinatorNode.start(settings, network, archive);
-                FleetFounding.learnInBackground(network.fleet(), archive);
+                FleetFounding.learnInBackground(network.fleet(), archive, settings.seats());
                 return started;
             });
         }

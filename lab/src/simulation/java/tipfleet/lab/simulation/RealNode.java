@@ -38,6 +38,8 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
         List<String> seats = IntStream.range(0, world.setup.coordinators())
                 .mapToObj(SimulatedCoordinator::nameOf)
                 .toList();
+        // With a date before 2020, only the claims keep a generation's number from being used again.
+        Instant firstDate = world.setup.replicas() % 2 == 0 ? Instant.parse("2027-01-01T00:00:00Z") : Instant.EPOCH;
         RaftMember.Host host = new RaftMember.Host(
                 raft.disks.get(index),
                 raft.records,
@@ -45,7 +47,7 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
                 thread(Runnable::run),
                 (peer, envelope) -> peers.getOrDefault(peer, _ -> {}).send(envelope),
                 new Random(scheduler.random.nextLong()),
-                () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(scheduler.now()),
+                () -> firstDate.plusNanos(scheduler.now()),
  () -> false);
         try {
             replication = new Replication(new Group(name, seats), host, this);

@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.protocol.ledger.Bytes;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -68,9 +69,6 @@ public final class CoordinatorNode implements AutoCloseable {
         Group group = new Group(
                 settings.id(), List.copyOf(settings.seats().endpoints().keySet()));
         DataDirectory data = resources.add(network.openData(settings.data(), owner(settings.id(), settings.seats())));
-        if (data.predatesFleetIds()) {
-            FleetFounding.requireUnusedForUpgrade(archive);
-        }
         network.fleet().actAsCoordinator();
         MoveRegister moves = new MoveRegister(data.resolve(MOVES_FILE), settings.seats());
         ExecutorService planning = resources.add(Executors.newSingleThreadExecutor(LowPriority.threads("plan", 5)));
@@ -83,7 +81,11 @@ public final class CoordinatorNode implements AutoCloseable {
         ArchivedMoves archivedMoves = resources.add(new ArchivedMoves(archive, moves));
         PeerLinks peers = new PeerLinks(network, peerLoop, group, moves);
         DiskLogFile log = new DiskLogFile(data.resolve(LOG_FILE));
-        RaftMember.upgrade(log, LogMigration::replay);
+        RaftMember.upgrade(log, image -> {
+            Bytes state = LogMigration.replay(image);
+            new UpgradeArchive(archive, settings.seats()).fleetOfOldCopy(StateEncoding.snapshot(state).chain()).ifPresent(network.fleet()::adopt);
+            return state;
+        });
         RaftMember.Host raft = new RaftMember.Host(
                 log,
                 new ArchiveRecords(archive, Thread::startVirtualThread, archivedMoves::requireKnown),

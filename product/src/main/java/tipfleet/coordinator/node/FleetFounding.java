@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.runtime.control.Seats;
 import tipfleet.protocol.chain.Chain;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
@@ -15,9 +16,7 @@ import tipfleet.storage.archive.ArchiveKeys;
 
 /** How a coordinator gets the fleet's id. The nodes agree on it through the archive's marker. */
 public final class FleetFounding {
-    private static final Logger LOG = LoggerFactory.getLogger(FleetFounding.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration FIRST_LOOK = Duration.ofSeconds(5);
     /** Peers come first, since a mistyped {@code --archive} may name another fleet's. */
     private static final Duration PATIENCE_WITH_PEERS = Duration.ofSeconds(2);
 
@@ -37,33 +36,10 @@ public final class FleetFounding {
         return fleet;
     }
 
-    /** Refuses a used archive before a folder of 0.4.0 is converted. If it is away, {@link #learnInBackground} will. */
-    static void requireUnusedForUpgrade(Archive archive) {
-        try {
-            Optional<FleetId> fleet = archive.marker(FIRST_LOOK);
-            if (fleet.isPresent()) {
-                requireUnused(archive, fleet.get());
-            }
-        } catch (ArchiveAwayException e) {
-            LOG.debug("cannot look into the archive before the upgrade", e);
-        }
-    }
-
-    /** Any record outranks a log of 0.4.0. An upgrade writes none until every node has joined, so it is not this one's. */
-    private static FleetId requireUnused(Archive archive, FleetId fleet) throws ArchiveAwayException {
-        if (!archive.of(fleet).list(ArchiveKeys.RECORDS, null, 1, FIRST_LOOK).isEmpty()) {
-            throw new SetupException(
-                    ("this folder is of 0.4.0, and fleet %s has already run on the archive %s. An upgrade needs an empty"
-                                    + " archive. If the folder is an old copy from that fleet, start the node on an empty one")
-                            .formatted(fleet, archive));
-        }
-        return fleet;
-    }
-
     /** For a running node that has no id. A folder of 0.4.0 may draw it; an empty one may only read it. */
-    public static void learnInBackground(FleetIdentity identity, Archive archive) {
+    public static void learnInBackground(FleetIdentity identity, Archive archive, Seats seats) {
         if (identity.isUpgrading()) {
-            identity.findInBackground(Duration.ZERO, () -> requireUnused(archive, archive.mark(FleetId.random(), TIMEOUT)));
+            identity.findInBackground(Duration.ZERO, new UpgradeArchive(archive, seats)::markUnused);
         } else {
             identity.findInBackground(
                     PATIENCE_WITH_PEERS,

@@ -1,5 +1,8 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.runtime.control.Seats;
+import tipfleet.protocol.chain.BlockInfo;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +21,7 @@ import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 
 class FleetFoundingTest {
-    private final Archive archive = Archives.over(new FakeObjectStore());
+    private Archive archive = Archives.over(new FakeObjectStore());
 
     @Test
     void aNodeMayBeCreatedUntilTheFleetHasABlock() throws IOException {
@@ -33,14 +36,28 @@ class FleetFoundingTest {
     }
 
     @Test
-    void anUpgradeRefusesAnArchiveThatHasARecord() {
-        FleetFounding.requireUnusedForUpgrade(archive);
+    void anUpgradeRefusesAUsedArchiveUnlessItsFolderIsAnOldCopyFromThatFleet() throws IOException {
+        archive = new Archive(new FakeObjectStore(), () -> null);
+        UpgradeArchive upgrade = new UpgradeArchive(archive, Seats.parse("a=a.example:7100"));
+        GrowingChain chain = new GrowingChain(16);
+        BlockInfo first = chain.add(null);
+        chain.serve(first);
+        Chain atTheUpgrade = chain.get();
+        assertThat(upgrade.fleetOfOldCopy(atTheUpgrade)).isEmpty();
+        FleetId fleet = upgrade.markUnused();
+        archive = archive.of(fleet);
+        record(2, atTheUpgrade);
+        chain.serve(chain.add(first));
 
-        record(2, Chain.EMPTY);
+        assertThat(upgrade.fleetOfOldCopy(atTheUpgrade)).contains(fleet);
+        UpgradeArchive ofAnotherFleet = new UpgradeArchive(archive, Seats.parse("a=elsewhere.example:7100"));
+        assertRefused(() -> ofAnotherFleet.fleetOfOldCopy(atTheUpgrade));
+        assertRefused(() -> upgrade.fleetOfOldCopy(chain.get()));
+        assertRefused(upgrade::markUnused);
+    }
 
-        assertThatThrownBy(() -> FleetFounding.requireUnusedForUpgrade(archive))
-                .isInstanceOf(SetupException.class)
-                .hasMessageContaining("An upgrade needs an empty archive");
+    private static void assertRefused(ThrowingCallable call) {
+        assertThatThrownBy(call).isInstanceOf(SetupException.class).hasMessageContaining("An upgrade needs an empty archive");
     }
 
     private void record(int index, Chain chain) {

@@ -63,6 +63,10 @@ final class SimulatedCluster {
         this.machines = seats.stream()
                 .map(seat -> new SimulatedMachine(this, new Group(seat, seats)))
                 .collect(Collectors.toCollection(ArrayList::new));
+        if (seed % 3 == 2) {
+            // With a date before 2020, only the claims keep a generation's number from being used again.
+            machines.forEach(machine -> machine.calendarOffsetNanos = -TimeUnit.DAYS.toNanos(10_000));
+        }
         work();
     }
 
