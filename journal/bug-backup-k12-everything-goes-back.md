@@ -8,3 +8,5 @@ be unreachable. P5 demands that the first run serves block 5, so the second does
 The argument also covers a minority of nodes and replicas that know better and stay silent, since the first run must serve with those dead. Only a witness that did not go back can help, and the archive is that witness. So never put it back while the fleet's own is readable.
 
 What could be mended is the second loss: a disk that knew block 10 [no longer erases](bug-core-old-disk-outranks-restored-fleet.md) the tips served after such a step back.
+
+What stays is shown by `RecoveryLimitsTest.commitsSurviveEveryDiskAndTheArchiveGoingBackTogether`, which is expected to fail.

@@ -12,3 +12,5 @@ cut healed the far side's tips were gone.
 clocks, and stops all reads whenever the archive is away. A second live process at the *same* address needs no command, and counts as a wrong `--force`.
 
 **Tests.** `LostQuorumIT.aSeatIsMovedWithoutAQuorumOnlyByForce` and `RivalsTest.oldHostsThatFoundAGenerationAndVanishCostNoRecordedCommit`.
+
+What stays is shown by `RecoveryLimitsTest.theFarSideStopsWhenALiveNodeIsReplacedByForce`, which is expected to fail.

@@ -15,3 +15,5 @@ B and C see the same in both. If they serve T0 in the first, they lose T1 in the
 The founder says what it waits for, in its log and in `tipfleet status`.
 
 **Test.** `LostQuorumIT.withTheArchiveAwayTheTipMovesAndALostQuorumReturnsOnlyWithEveryNode` shows the wait, and `RecoveryTest.withoutTheArchiveTheyWaitForTheThirdAndLoseNoCommit` plays the second run.
+
+What stays is shown by `RecoveryLimitsTest.twoIntactDisksOfThreeRecoverWhileTheArchiveIsAway`, which is expected to fail.

@@ -1,10 +1,10 @@
 package tipfleet.cli;
 
-import picocli.CommandLine.Option;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.AdminClient;
@@ -40,8 +40,9 @@ final class MembersCommand implements Callable<Integer> {
 
         @Option(
                 names = "--force",
-                description = "Replace it although the coordinator has no leader, or the archive is away. Only if the old"
-                        + " process is dead: one that is merely cut off may go on giving older answers.")
+                description =
+                        "Replace it although the coordinator has no leader, or the archive is away. Only if the old"
+                                + " process is dead: one that is merely cut off may go on giving older answers.")
         private boolean force;
 
         @Override

@@ -133,8 +133,12 @@ final class Conditions {
 
     private boolean fleetCannotAdvance(long moment) {
         long sound = log.replicas() - impaired(NodeRole.REPLICA, moment, _ -> true);
-        boolean tipCouldBeLost = faulty(NodeRole.ARCHIVE, moment) && impaired(NodeRole.COORDINATOR, moment, _ -> true) > 0;
-        return quorumInDoubt(moment) || tipCouldBeLost || sound == 0 || sound * 2 < log.replicas() - removedReplicas(moment);
+        boolean tipCouldBeLost =
+                faulty(NodeRole.ARCHIVE, moment) && impaired(NodeRole.COORDINATOR, moment, _ -> true) > 0;
+        return quorumInDoubt(moment)
+                || tipCouldBeLost
+                || sound == 0
+                || sound * 2 < log.replicas() - removedReplicas(moment);
     }
 
     /** Dead, paused and cut-off replicas count for nothing, however many they are. */

@@ -111,7 +111,9 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
             s.archive = backup;
             s.restored = true;
             s.owed = 1;
-            s.generations = generations.stream().map(lost -> lost.in(Phase.ENDED, lost.log())).toList();
+            s.generations = generations.stream()
+                    .map(lost -> lost.in(Phase.ENDED, lost.log()))
+                    .toList();
             next.accept("every process ends, and the archive goes back to its copy", s);
         }
     }
@@ -125,7 +127,8 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
             for (Log heard : hearings()) {
                 RivalsModel s = copy();
                 List<Generation> all = new ArrayList<>();
-                generations.forEach(other -> all.add(new Generation(other.number(), other.phase(), other.log(), other.everywhere(), false)));
+                generations.forEach(other ->
+                        all.add(new Generation(other.number(), other.phase(), other.log(), other.everywhere(), false)));
                 Log own = flaw == Flaw.LIST_BEFORE_CLAIM ? heard.newer(archive.record()) : heard;
                 all.add(new Generation(number, Phase.CLAIMING, own, Log.EMPTY, faults == Faults.FEW_TWINS));
                 s.generations = List.copyOf(all);
@@ -162,7 +165,9 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
             case LISTING -> {
                 Log seed = flaw == Flaw.LIST_BEFORE_CLAIM ? log : log.newer(archive.record());
                 if (Math.max(highestRival(g), seed.generation()) < own.number()) {
-                    next.accept(name + " is founded on " + tip(seed.tip()), with(g, own.in(afterChoice, new Log(own.number(), 0, seed.tip()))));
+                    next.accept(
+                            name + " is founded on " + tip(seed.tip()),
+                            with(g, own.in(afterChoice, new Log(own.number(), 0, seed.tip()))));
                 }
             }
             case RECORDING -> {
@@ -174,12 +179,14 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                 int rival = flaw == Flaw.FENCE_BY_RECORDS ? archive.record().generation() : highestRival(g);
                 boolean clear = rival <= own.number() || flaw == Flaw.NO_FENCE;
                 Phase then = !clear ? Phase.ENDED : fenceFirst ? Phase.RECORDING : Phase.STARTING;
-                next.accept(name + (clear ? " finds no rival" : " finds a rival, and stops"), with(g, own.in(then, log)));
+                next.accept(
+                        name + (clear ? " finds no rival" : " finds a rival, and stops"), with(g, own.in(then, log)));
             }
             case STARTING -> next.accept(name + " serves " + tip(log.tip()), serve(g, own));
             case SERVING -> {
                 if (blocks < BLOCKS) {
-                    RivalsModel s = with(g, own.in(afterChoice, new Log(own.number(), log.index() + 1, log.tip() | 2 << blocks)));
+                    RivalsModel s = with(
+                            g, own.in(afterChoice, new Log(own.number(), log.index() + 1, log.tip() | 2 << blocks)));
                     next.accept(name + " chooses T" + ++s.blocks, s);
                 }
             }
@@ -187,7 +194,8 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
         }
         boolean waiting = own.phase() == Phase.RECORDING || own.phase() == Phase.FENCING;
         if (waiting && faults == Faults.FEW_TWINS && (own.whole() || flaw == Flaw.UNRECORDED_ON_A_MAJORITY)) {
-            Generation synced = new Generation(own.number(), own.phase(), log, own.whole() ? log : own.everywhere(), own.whole());
+            Generation synced =
+                    new Generation(own.number(), own.phase(), log, own.whole() ? log : own.everywhere(), own.whole());
             next.accept(name + " serves " + tip(log.tip()) + " without the archive", serve(g, synced));
         }
     }
@@ -214,15 +222,28 @@ final class RivalsModel implements StateExplorer.State<RivalsModel>, Cloneable {
                 .map(archive.record()::newer)
                 .filter(seed -> (seed.tip() & owed) != owed)
                 .findFirst()
-                .map(seed -> "a founding on generation " + seed.generation() + " would lose " + tip(owed & ~seed.tip()));
+                .map(seed ->
+                        "a founding on generation " + seed.generation() + " would lose " + tip(owed & ~seed.tip()));
     }
 
     @Override
     public long fingerprint() {
         long hash = StateExplorer.mix(
-                archive.claims(), archive.record().bits(), backup.claims(), backup.record().bits(), restored ? 1 : 0, blocks, owed);
+                archive.claims(),
+                archive.record().bits(),
+                backup.claims(),
+                backup.record().bits(),
+                restored ? 1 : 0,
+                blocks,
+                owed);
         for (Generation g : generations) {
-            hash = StateExplorer.mix(hash, g.number(), g.phase().ordinal(), g.log().bits(), g.everywhere().bits(), g.whole() ? 1 : 0);
+            hash = StateExplorer.mix(
+                    hash,
+                    g.number(),
+                    g.phase().ordinal(),
+                    g.log().bits(),
+                    g.everywhere().bits(),
+                    g.whole() ? 1 : 0);
         }
         return hash;
     }

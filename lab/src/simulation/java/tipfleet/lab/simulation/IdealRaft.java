@@ -1,11 +1,11 @@
 package tipfleet.lab.simulation;
 
-import tipfleet.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import tipfleet.protocol.Terms;
+import tipfleet.protocol.Timing;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.ReplicatedState;
 import tipfleet.protocol.poll.TipId;

@@ -48,7 +48,7 @@ final class RealNode extends SimulatedCoordinator implements Replication.Listene
                 (peer, envelope) -> peers.getOrDefault(peer, _ -> {}).send(envelope),
                 new Random(scheduler.random.nextLong()),
                 () -> firstDate.plusNanos(scheduler.now()),
- () -> false);
+                () -> false);
         try {
             replication = new Replication(new Group(name, seats), host, this);
         } catch (IOException e) {

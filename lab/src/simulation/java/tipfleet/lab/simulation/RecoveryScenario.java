@@ -70,12 +70,9 @@ final class RecoveryScenario implements Trial {
             Faults faults = new Faults(world);
             raft.awaitLeader();
             world.publish(2);
-            byte[] oneBackup = raft.disks.getFirst().content;
+            List<byte[]> backups = raft.disks.stream().map(disk -> disk.content).toList();
             Runnable restoreAll = raft.backUp();
             boolean replicasKnow = scheduler.chance(0.5);
-            if (!replicasKnow) {
-                faults.kill(raft.nodes.get(1));
-            }
             Runnable archiveReturns = world.archive.goAway();
             for (int block = scheduler.random.nextInt(1, 4); block > 0; block--) {
                 world.ledger.fork(scheduler.random.nextInt(2), 2);
@@ -92,8 +89,9 @@ final class RecoveryScenario implements Trial {
                 restoreAll.run();
                 archiveReturns.run();
             } else {
-                // The first node forgets, and the second has lagged. Only the last knows, and it may be late.
-                raft.disks.getFirst().content = oneBackup;
+                // The first two nodes forget. Only the last knows, and it may be late.
+                raft.disks.get(0).content = backups.get(0);
+                raft.disks.get(1).content = backups.get(1);
                 later = faults.killReplicas(0, world.setup.replicas());
             }
             restarts.subList(0, 2).forEach(restart -> scheduler.after(scheduler.millis(0, 3_000), restart));

@@ -85,7 +85,8 @@ class AdminIT {
             boolean drained = change % 2 == 1;
             fleet.admin.setDrained(replica, drained);
 
-            assertThat(fleet.admin.fleet().replicas()).anyMatch(each -> each.id().equals(replica) && each.drained() == drained);
+            assertThat(fleet.admin.fleet().replicas())
+                    .anyMatch(each -> each.id().equals(replica) && each.drained() == drained);
         }
         fleet.advance();
     }

@@ -241,7 +241,9 @@ class CoordinatorFaultsIT {
 
         fleet.advance();
 
-        until("the replicas hear that it is served", () -> fleet.replicas.stream().allMatch(replica -> replica.standing.servedEpoch() == 2));
+        until(
+                "the replicas hear that it is served",
+                () -> fleet.replicas.stream().allMatch(replica -> replica.standing.servedEpoch() == 2));
     }
 
     private boolean votes(LocalNode node) throws Exception {

@@ -54,7 +54,10 @@ class ModelCheckTest {
             default -> List.of(RivalsModel.Faults.ANY_TWINS);
         };
         for (RivalsModel.Faults faults : all) {
-            check("rivals, " + faults + ", " + flaw, flaw == RivalsModel.Flaw.NONE, new RivalsModel(faults, flaw, FULL ? 3 : 2));
+            check(
+                    "rivals, " + faults + ", " + flaw,
+                    flaw == RivalsModel.Flaw.NONE,
+                    new RivalsModel(faults, flaw, FULL ? 3 : 2));
         }
     }
 

@@ -1,8 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.storage.archive.ArchiveAwayException;
-import tipfleet.runtime.control.Move;
-import java.util.List;
 import static tipfleet.runtime.net.CredentialRole.COORDINATOR;
 import static tipfleet.runtime.net.CredentialRole.MONITOR;
 import static tipfleet.runtime.net.CredentialRole.OPERATOR;
@@ -10,6 +7,7 @@ import static tipfleet.runtime.net.CredentialRole.OPERATOR;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,11 +25,13 @@ import tipfleet.protocol.log.Outcome;
 import tipfleet.runtime.control.AdminClient.Drain;
 import tipfleet.runtime.control.AdminClient.Replacement;
 import tipfleet.runtime.control.FleetView;
+import tipfleet.runtime.control.Move;
 import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveAwayException;
 
 /** The admin API. A follower passes on to the leader what only that node knows or can do. */
 final class AdminRoutes {
@@ -55,7 +55,13 @@ final class AdminRoutes {
     private final ApiClient api;
     private final Archive archive;
 
-    AdminRoutes(CoordinatorHost host, MoveRegister moves, ArchivedMoves archivedMoves, FleetReporter reporter, ApiClient api, Archive archive) {
+    AdminRoutes(
+            CoordinatorHost host,
+            MoveRegister moves,
+            ArchivedMoves archivedMoves,
+            FleetReporter reporter,
+            ApiClient api,
+            Archive archive) {
         this.archivedMoves = archivedMoves;
         this.archive = archive;
         this.host = host;
@@ -140,12 +146,15 @@ final class AdminRoutes {
         }
         if (member.leader().isEmpty()) {
             throw new ApiException(
-                    503, "no_leader", "this node knows no leader, so the silent nodes may be serving behind a partition" + remedy);
+                    503,
+                    "no_leader",
+                    "this node knows no leader, so the silent nodes may be serving behind a partition" + remedy);
         }
         try {
             archivedMoves.store(move);
         } catch (ArchiveAwayException e) {
-            throw new ApiException(503, "archive_away", "the archive cannot store the move: " + e.getMessage() + remedy);
+            throw new ApiException(
+                    503, "archive_away", "the archive cannot store the move: " + e.getMessage() + remedy);
         }
     }
 

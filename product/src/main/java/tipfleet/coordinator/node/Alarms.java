@@ -32,7 +32,8 @@ final class Alarms {
         if (obstacle.isPresent()) {
             alarms.add(new Alarm("recovering", member.group().self() + " takes no part yet: " + obstacle.get()));
         } else if (member.isHung()) {
-            alarms.add(new Alarm("coordinator_disk", member.group().self() + "'s disk does not answer, so its view is out of date"));
+            alarms.add(new Alarm(
+                    "coordinator_disk", member.group().self() + "'s disk does not answer, so its view is out of date"));
         } else if (member.leader().isEmpty()) {
             alarms.add(new Alarm("no_leader", "the coordinator has no leader, so replicas refuse queries"));
         }

@@ -83,7 +83,7 @@ public final class ArchiveRecords implements RecoveryArchive {
             if (writes.incrementAndGet() % WRITES_BETWEEN_COLLECTIONS == 0 && collecting.compareAndSet(false, true)) {
                 blocking.execute(this::collect);
             }
- return highestClaim;
+            return highestClaim;
         });
     }
 

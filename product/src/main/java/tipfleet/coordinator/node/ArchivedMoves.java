@@ -57,7 +57,8 @@ final class ArchivedMoves implements AutoCloseable {
 
     /** For a restore, whose nodes are where their settings say. The archive may be a copy from another site. */
     void forgetUnknown() throws ArchiveAwayException {
-        List<String> known = register.book().moves().stream().map(ArchivedMoves::key).toList();
+        List<String> known =
+                register.book().moves().stream().map(ArchivedMoves::key).toList();
         for (StoredObject object : archive.listAll(ArchiveKeys.MOVES, TIMEOUT)) {
             if (!known.contains(object.key())) {
                 archive.delete(object.key(), TIMEOUT);

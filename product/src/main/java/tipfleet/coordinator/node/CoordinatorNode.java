@@ -1,6 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.protocol.ledger.Bytes;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -24,6 +23,7 @@ import tipfleet.coordinator.raft.RaftMember;
 import tipfleet.coordinator.raft.ReplacedException;
 import tipfleet.coordinator.raft.TaskThread;
 import tipfleet.protocol.chain.Endpoint;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.control.TipPolls;
 import tipfleet.runtime.net.ApiClient;
@@ -83,7 +83,9 @@ public final class CoordinatorNode implements AutoCloseable {
         DiskLogFile log = new DiskLogFile(data.resolve(LOG_FILE));
         RaftMember.upgrade(log, image -> {
             Bytes state = LogMigration.replay(image);
-            new UpgradeArchive(archive, settings.seats()).fleetOfOldCopy(StateEncoding.snapshot(state).chain()).ifPresent(network.fleet()::adopt);
+            new UpgradeArchive(archive, settings.seats())
+                    .fleetOfOldCopy(StateEncoding.snapshot(state).chain())
+                    .ifPresent(network.fleet()::adopt);
             return state;
         });
         RaftMember.Host raft = new RaftMember.Host(
@@ -94,7 +96,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 peers::send,
                 new Random(),
                 InstantSource.system(),
- peers::holdsMovedSeat);
+                peers::holdsMovedSeat);
         TipPolls polls = resources.add(TipPolls.ofNode(network, fleetLoop, settings.seats(), settings.id()));
         CoordinatorHost host = new CoordinatorHost(fleetLoop, planning, polls, settings, group, raft, counters);
         member = host.member();

@@ -1,18 +1,13 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.runtime.control.Seats;
-import tipfleet.protocol.chain.Chain;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Optional;
 import java.io.IOException;
 import java.time.Duration;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.net.FleetIdentity;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
-import tipfleet.storage.archive.ArchiveAwayException;
-import tipfleet.storage.archive.ArchiveKeys;
 
 /** How a coordinator gets the fleet's id. The nodes agree on it through the archive's marker. */
 public final class FleetFounding {

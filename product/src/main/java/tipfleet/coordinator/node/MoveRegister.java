@@ -11,10 +11,7 @@ import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.AddressBook;
 import tipfleet.runtime.control.Move;
 import tipfleet.runtime.control.Seats;
-import tipfleet.runtime.net.Mappers;
 import tipfleet.runtime.os.DurableFiles;
-import tipfleet.runtime.os.SetupException;
-import tools.jackson.core.JacksonException;
 
 /**
  * This node's address book, kept on disk. Moves spread by gossip and not through the log, because a node must be

@@ -116,7 +116,9 @@ final class PeerLinks {
 
     /** See {@link RaftMember.Host}. Safe for any thread. */
     boolean holdsMovedSeat() {
-        return ignoredBy.isEmpty() && book.moves().stream().anyMatch(move -> move.seat().equals(self.group().self()));
+        return ignoredBy.isEmpty()
+                && book.moves().stream()
+                        .anyMatch(move -> move.seat().equals(self.group().self()));
     }
 
     private final class Outgoing implements LinkHandler<Greeting, Up> {

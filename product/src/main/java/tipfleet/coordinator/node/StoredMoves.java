@@ -13,7 +13,10 @@ import tools.jackson.core.JacksonException;
  *
  * @param checksum the CRC-32C of the same JSON with none. Releases before 0.6.0 wrote none
  */
-record StoredMoves(int version, @Nullable List<@Nullable Move> moves, @Nullable Integer checksum) {
+record StoredMoves(
+        int version,
+        @Nullable List<@Nullable Move> moves,
+        @Nullable Integer checksum) {
     private static final int VERSION = 1;
 
     static byte[] encode(List<Move> moves) {

@@ -74,8 +74,9 @@ final class UpgradeArchive {
     }
 
     private SetupException used(FleetId fleet) {
-        return new SetupException(("this folder is of 0.4.0, and fleet %s has already run on the archive %s. An upgrade needs an empty"
-                        + " archive. If the folder is an old copy from that fleet, start the node on an empty one")
-                .formatted(fleet, archive));
+        return new SetupException(
+                ("this folder is of 0.4.0, and fleet %s has already run on the archive %s. An upgrade needs an empty"
+                                + " archive. If the folder is an old copy from that fleet, start the node on an empty one")
+                        .formatted(fleet, archive));
     }
 }

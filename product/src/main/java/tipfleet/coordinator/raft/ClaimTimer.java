@@ -36,7 +36,8 @@ final class ClaimTimer {
     }
 
     /** @param maySeed this member has a log, or an operator has asked for a restore */
-    boolean isDue(Map<String, MemberStatus> peers, boolean maySeed, boolean reachesArchive, long syncNanos, long nowNanos) {
+    boolean isDue(
+            Map<String, MemberStatus> peers, boolean maySeed, boolean reachesArchive, long syncNanos, long nowNanos) {
         if (obstacle(peers, maySeed).isPresent()) {
             holdOffUntil(nowNanos);
             return false;
@@ -45,7 +46,9 @@ final class ClaimTimer {
                 peers.values().stream().filter(peer -> peer.role().votes()).count();
         long earlierInTurn = peers.entrySet().stream()
                 .filter(peer -> !peer.getValue().role().votes())
-                .filter(peer -> peer.getValue().reachesArchive() == reachesArchive ? peer.getKey().compareTo(group.self()) < 0 : !reachesArchive)
+                .filter(peer -> peer.getValue().reachesArchive() == reachesArchive
+                        ? peer.getKey().compareTo(group.self()) < 0
+                        : !reachesArchive)
                 .count();
         long patience = running >= group.majority()
                 ? ELECTION_NANOS

@@ -1,6 +1,5 @@
 package tipfleet.coordinator.raft;
 
-import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.microraft.RaftEndpoint;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.LogImage.Position;
 import tipfleet.coordinator.raft.MicroRaftModels.Batch;
@@ -66,7 +66,12 @@ final class Consensus implements Transport, StateMachine {
     private @Nullable Position awaited;
 
     /** @param onOutbid is told that the archive has this higher claim, so the generation must start no more tips */
-    Consensus(MemberContext member, Generation generation, DurableLog log, Consumer<IOException> onDiskFailure, IntConsumer onOutbid) {
+    Consensus(
+            MemberContext member,
+            Generation generation,
+            DurableLog log,
+            Consumer<IOException> onDiskFailure,
+            IntConsumer onOutbid) {
         this.onOutbid = onOutbid;
         Random random = member.host().random();
         this.onDiskFailure = onDiskFailure;
@@ -261,7 +266,8 @@ final class Consensus implements Transport, StateMachine {
     private void lead() {
         long term = Terms.of(generation.number(), term());
         leadership = new Leadership(term(), node, listener::failed);
-        records = new StateRecorder(archive, thread, this::committed, number -> listener.recordWritten(term, number), onOutbid);
+        records = new StateRecorder(
+                archive, thread, this::committed, number -> listener.recordWritten(term, number), onOutbid);
         syncs = new SyncCounter(group, number -> listener.syncedEverywhere(term, number));
         listener.elected(term);
     }

@@ -142,7 +142,8 @@ final class Founding {
         boolean gathered = majorityAtNanos.isPresent() && now - majorityAtNanos.getAsLong() >= GATHER_NANOS;
         callArchive(gathered, now);
         Progress progress = gathered ? decide(restoring, now) : new Pending();
-        long limit = SlowDisks.stretch(majorityAtNanos.isPresent() ? ATTEMPT_NANOS : MAJORITY_PATIENCE_NANOS, syncNanos);
+        long limit =
+                SlowDisks.stretch(majorityAtNanos.isPresent() ? ATTEMPT_NANOS : MAJORITY_PATIENCE_NANOS, syncNanos);
         return progress instanceof Pending && now - begunNanos > limit ? new Abandoned(obstacle()) : progress;
     }
 

@@ -13,7 +13,8 @@ public record Generation(int number, long id) {
     private static final Comparator<Generation> ORDER =
             Comparator.comparingInt(Generation::number).thenComparingLong(Generation::id);
 
-    private static final long FIRST_SECOND = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
+    private static final long FIRST_SECOND =
+            Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
 
     /** In the year 2083. A later date is taken for a mistake, which leaves room to count on. */
     private static final long LAST_SECOND = 2_000_000_000;

@@ -180,7 +180,8 @@ final class MemberLifecycle {
                 leave(peer + " runs in the later generation "
                         + other.generation().number());
             case Claim claim
-            when (running.leader() == null || peer.equals(running.leader())) && claim.generation().number() > log.claim() ->
+            when (running.leader() == null || peer.equals(running.leader()))
+                    && claim.generation().number() > log.claim() ->
                 leave(peer + " claims generation " + claim.generation().number());
             case Inquiry inquiry -> asked(running, peer, inquiry);
             case PeerMessage.Raft message
@@ -225,7 +226,12 @@ final class MemberLifecycle {
         obstacle = null;
         hasRun = true;
         invitations = entrance.invitations();
-        Consensus running = new Consensus(member, entrance.generation(), log, this::stepAside, claim -> foundAbove(claim, "the archive has a claim of generation " + claim));
+        Consensus running = new Consensus(
+                member,
+                entrance.generation(),
+                log,
+                this::stepAside,
+                claim -> foundAbove(claim, "the archive has a claim of generation " + claim));
         running.start();
         consensus = running;
         invitations.forEach(member.sender()::send);
@@ -327,7 +333,8 @@ final class MemberLifecycle {
     }
 
     private Recovery newRecovery() {
-        return new Recovery(member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe::succeeded, this::advance);
+        return new Recovery(
+                member, log, () -> member.nanos() < restoreUntilNanos, archiveProbe::succeeded, this::advance);
     }
 
     private DurableLog openLog() throws IOException {

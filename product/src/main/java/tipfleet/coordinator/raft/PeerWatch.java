@@ -26,7 +26,10 @@ final class PeerWatch {
 
     /** The slowest sync that any linked peer last reported, however long ago. */
     synchronized long slowestSyncNanos() {
-        return peers.values().stream().mapToLong(heard -> heard.status().slowestSyncNanos()).max().orElse(0);
+        return peers.values().stream()
+                .mapToLong(heard -> heard.status().slowestSyncNanos())
+                .max()
+                .orElse(0);
     }
 
     synchronized void lost(String peer) {

@@ -1,6 +1,5 @@
 package tipfleet.coordinator.raft;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -158,7 +158,9 @@ public final class RaftMember {
 
     /** Empty too while this member's disk hangs, since it would not learn of an election. */
     public Optional<String> leader() {
-        return isHung() ? Optional.empty() : Optional.ofNullable(lifecycle.consensus()).map(Consensus::leader);
+        return isHung()
+                ? Optional.empty()
+                : Optional.ofNullable(lifecycle.consensus()).map(Consensus::leader);
     }
 
     /** Whether the log's thread has stood still for a second longer than it takes the others to replace a leader. */

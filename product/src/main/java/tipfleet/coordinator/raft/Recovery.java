@@ -56,7 +56,12 @@ final class Recovery {
     private @Nullable String lastArchiveTrouble;
 
     /** @param restoring whether an operator allows a founding in which no member has a log */
-    Recovery(MemberContext member, DurableLog log, BooleanSupplier restoring, BooleanSupplier reachesArchive, Runnable onArchiveReply) {
+    Recovery(
+            MemberContext member,
+            DurableLog log,
+            BooleanSupplier restoring,
+            BooleanSupplier reachesArchive,
+            Runnable onArchiveReply) {
         this.reachesArchive = reachesArchive;
         this.member = member;
         this.log = log;
@@ -108,7 +113,8 @@ final class Recovery {
     /** Gives up the founding that this member has begun, if any. */
     void abandon(String reason) {
         if (founding != null) {
-            lastFailure = "it could not found generation " + founding.generation().number() + ": " + reason;
+            lastFailure =
+                    "it could not found generation " + founding.generation().number() + ": " + reason;
             LOG.warn("{}", lastFailure);
             lastArchiveTrouble = founding.archiveTrouble();
             founding = null;
@@ -166,7 +172,9 @@ final class Recovery {
     private void claim() throws IOException {
         int highest =
                 heard().values().stream().mapToInt(MemberStatus::claim).max().orElse(0);
-        int number = Generation.numberAbove(Math.max(Math.max(highest, highestNumberHeard), log.claim()), member.host().calendar().instant());
+        int number = Generation.numberAbove(
+                Math.max(Math.max(highest, highestNumberHeard), log.claim()),
+                member.host().calendar().instant());
         Generation generation = new Generation(number, member.host().random().nextLong());
         stopFor(generation);
         LOG.info("claiming generation {}", number);

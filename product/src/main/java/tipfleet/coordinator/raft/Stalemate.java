@@ -25,7 +25,8 @@ final class Stalemate {
     /** Asked on every tick. */
     boolean hasLasted(MemberStatus own, Collection<MemberStatus> peers, long nowNanos) {
         List<MemberStatus> useful = peers.stream()
-                .filter(peer -> peer.diskTrouble() == null && (peer.reach().readers() > 0 || own.reach().readers() == 0))
+                .filter(peer -> peer.diskTrouble() == null
+                        && (peer.reach().readers() > 0 || own.reach().readers() == 0))
                 .toList();
         long running = 1 + useful.stream().filter(peer -> peer.role().votes()).count();
         // Without the archive the founding would need every member, and would end reads that may still work.

@@ -1,8 +1,8 @@
 package tipfleet.coordinator.raft;
 
-import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,12 @@ final class StateRecorder {
     private @Nullable String trouble;
 
     /** @param onOutbid is given the higher claim, and no record follows */
-    StateRecorder(RecoveryArchive archive, TaskThread thread, Supplier<Checkpoint> committed, LongConsumer onWritten, IntConsumer onOutbid) {
+    StateRecorder(
+            RecoveryArchive archive,
+            TaskThread thread,
+            Supplier<Checkpoint> committed,
+            LongConsumer onWritten,
+            IntConsumer onOutbid) {
         this.onOutbid = onOutbid;
         this.archive = archive;
         this.thread = thread;

@@ -46,7 +46,8 @@ final class TransferPolicy {
         Predicate<MemberStatus> exceeds = peer -> peer.reach().exceeds(own.reach());
         // A follower that hears no leader names an old tip, so a front that reaches it and one other proves nothing.
         Predicate<MemberStatus> outlinks = peer -> peer.linkedPeers() > own.linkedPeers() && reachesEnough(peer, own);
-        Predicate<MemberStatus> couldRecord = peer -> own.archiveTrouble() != null && peer.reachesArchive() && reachesEnough(peer, own);
+        Predicate<MemberStatus> couldRecord =
+                peer -> own.archiveTrouble() != null && peer.reachesArchive() && reachesEnough(peer, own);
         // In a storm of joins the leader, being the busiest, takes its links last.
         boolean gaining = own.reach().readers() > readersBefore;
         readersBefore = own.reach().readers();
@@ -70,6 +71,7 @@ final class TransferPolicy {
 
     /** Whether it could take over from the other, and not have to hand back. */
     static boolean reachesEnough(MemberStatus member, MemberStatus other) {
-        return !other.reach().exceeds(member.reach()) && (member.linkedPeers() == 0 || member.linkedPeers() >= other.linkedPeers());
+        return !other.reach().exceeds(member.reach())
+                && (member.linkedPeers() == 0 || member.linkedPeers() >= other.linkedPeers());
     }
 }

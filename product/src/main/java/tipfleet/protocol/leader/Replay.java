@@ -1,6 +1,5 @@
 package tipfleet.protocol.leader;
 
-import tipfleet.protocol.chain.Tip;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Registered;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;

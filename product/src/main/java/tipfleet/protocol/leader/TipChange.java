@@ -96,7 +96,8 @@ final class TipChange {
 
     /** Whether a choice has committed, and waits for nothing but replicas. */
     boolean isSafe() {
-        return phase == Phase.RECORDING && (recordsWritten == recordsAsked || (archiveIsLate && recordsSynced == recordsAsked));
+        return phase == Phase.RECORDING
+                && (recordsWritten == recordsAsked || (archiveIsLate && recordsSynced == recordsAsked));
     }
 
     /** Whether the archive is late, and some node lacks the choice. */
@@ -116,7 +117,9 @@ final class TipChange {
 
     /** When the archive will count as late. */
     long nextDeadline() {
-        return phase == Phase.RECORDING && !archiveIsLate && !isSafe() ? askedAt + Timing.RECORD_PATIENCE : Timing.NEVER;
+        return phase == Phase.RECORDING && !archiveIsLate && !isSafe()
+                ? askedAt + Timing.RECORD_PATIENCE
+                : Timing.NEVER;
     }
 
     /** For how long a record has been waiting with none written. */

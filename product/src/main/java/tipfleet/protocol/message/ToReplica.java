@@ -1,10 +1,10 @@
 package tipfleet.protocol.message;
 
-import tipfleet.protocol.chain.Tip;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Sources;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.roster.RosterUpdate;
 
 /** From a coordinator node to a replica. A stamp is the leader's clock at or before the sending. */

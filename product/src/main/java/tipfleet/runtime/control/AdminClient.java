@@ -1,12 +1,12 @@
 package tipfleet.runtime.control;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 
@@ -103,5 +103,6 @@ public final class AdminClient {
     public record Drain(String replica, Boolean drained) {}
 
     /** The body of {@code POST /v1/members/replace}. With {@code force}, it needs neither a leader nor the archive. */
-    public record Replacement(String seat, String address, @Nullable Boolean force) {}
+    public record Replacement(
+            String seat, String address, @Nullable Boolean force) {}
 }

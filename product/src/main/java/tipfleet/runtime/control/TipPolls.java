@@ -81,7 +81,8 @@ public final class TipPolls implements Witnesses, AutoCloseable {
     private volatile long nextPoll = 1;
     private volatile PollResult latest = PollResult.NONE;
 
-    private TipPolls(Network network, EventLoop loop, Seats seats, Service<Poll, ForPoller> service, @Nullable String self) {
+    private TipPolls(
+            Network network, EventLoop loop, Seats seats, Service<Poll, ForPoller> service, @Nullable String self) {
         this.loop = loop;
         book = new AddressBook(seats);
         network.fleet().expectSeats(book.seats().size());

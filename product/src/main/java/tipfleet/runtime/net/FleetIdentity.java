@@ -1,11 +1,11 @@
 package tipfleet.runtime.net;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -110,9 +110,12 @@ public final class FleetIdentity {
 
     /** A mistyped archive may be another fleet's, as a lone coordinator node may be. */
     private synchronized FleetId requireUndisputed(FleetId found) throws IOException {
-        List<FleetId> given = offers.values().stream().flatMap(byNode -> byNode.values().stream()).toList();
+        List<FleetId> given = offers.values().stream()
+                .flatMap(byNode -> byNode.values().stream())
+                .toList();
         if (!given.isEmpty() && !given.contains(found)) {
-            throw new IOException("the archive is of fleet " + found + ", and the only coordinator nodes that have answered are of fleet " + given.getFirst()
+            throw new IOException("the archive is of fleet " + found
+                    + ", and the only coordinator nodes that have answered are of fleet " + given.getFirst()
                     + ". Check --archive, or stop the stray node and restart this one");
         }
         return found;

@@ -1,19 +1,19 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.runtime.control.Seats;
-import tipfleet.protocol.chain.BlockInfo;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.LogPosition;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.log.ReplicatedState;
+import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
@@ -57,12 +57,16 @@ class FleetFoundingTest {
     }
 
     private static void assertRefused(ThrowingCallable call) {
-        assertThatThrownBy(call).isInstanceOf(SetupException.class).hasMessageContaining("An upgrade needs an empty archive");
+        assertThatThrownBy(call)
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("An upgrade needs an empty archive");
     }
 
     private void record(int index, Chain chain) {
         new ArchiveRecords(archive, Runnable::run)
-                .writeRecord(new Checkpoint(new LogPosition(1, 2, index), StateEncoding.encode(ReplicatedState.Snapshot.of(chain, List.of()))))
+                .writeRecord(new Checkpoint(
+                        new LogPosition(1, 2, index),
+                        StateEncoding.encode(ReplicatedState.Snapshot.of(chain, List.of()))))
                 .join();
     }
 }

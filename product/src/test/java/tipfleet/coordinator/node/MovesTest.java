@@ -1,13 +1,13 @@
 package tipfleet.coordinator.node;
 
-import java.time.Duration;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +37,8 @@ class MovesTest {
             byte[] flipped = sound.clone();
             flipped[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
             assertThat(StoredMoves.decode(flipped).orElse(List.of(MOVE))).containsExactly(MOVE);
-            assertThat(StoredMoves.decode(Arrays.copyOf(sound, bit / Byte.SIZE))).isEmpty();
+            assertThat(StoredMoves.decode(Arrays.copyOf(sound, bit / Byte.SIZE)))
+                    .isEmpty();
         }
     }
 
@@ -53,7 +54,8 @@ class MovesTest {
     void aFounderThatKnowsOfNoReplacementLearnsItFromTheArchiveAndClaimsNothing() throws IOException {
         new ArchivedMoves(archive, register("live")).store(MOVE);
         MoveRegister oldHost = register("old");
-        ArchiveRecords records = new ArchiveRecords(archive, Runnable::run, new ArchivedMoves(archive, oldHost)::requireKnown);
+        ArchiveRecords records =
+                new ArchiveRecords(archive, Runnable::run, new ArchivedMoves(archive, oldHost)::requireKnown);
 
         assertThat(records.writeClaim(new Generation(2, 1))).isCompletedExceptionally();
         assertThat(archive.listAll(ArchiveKeys.CLAIMS, Duration.ofSeconds(5))).isEmpty();
@@ -76,7 +78,10 @@ class MovesTest {
     void aMoveOutranksThoseThatEveryNodeHasForgotten() throws IOException {
         Move forgotten = new Move("c", 7, MOVE.endpoint());
 
-        assertThat(register("empty").draft("c", new Endpoint("a-third.example", 7100)).supersedes(forgotten)).isTrue();
+        assertThat(register("empty")
+                        .draft("c", new Endpoint("a-third.example", 7100))
+                        .supersedes(forgotten))
+                .isTrue();
     }
 
     private MoveRegister register(String name) throws IOException {

@@ -25,6 +25,9 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     private final NavigableMap<Long, Map.Entry<Integer, Integer>> frontierAtRound = new TreeMap<>();
     private final NavigableMap<Long, Long> stateAtRecord = new TreeMap<>();
     Reach reach = new Reach(10, true);
+    /** It proposes and records nothing, as with a quiet ledger. */
+    boolean quiet;
+
     boolean caughtUp;
     boolean replaced;
     boolean wantsChains;
@@ -57,7 +60,7 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     }
 
     void write(RaftMember member) {
-        if (leads()) {
+        if (leads() && !quiet) {
             long command = history.newCommand();
             proposed.add(new Proposal(command, recorded));
             member.propose(leadingTerm, List.of(bytes(command)));
@@ -136,7 +139,8 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
             for (Map.Entry<Integer, Integer> frontier : answered.values()) {
                 int order = Integer.compare(Terms.generation(term), frontier.getKey());
                 history.require(
-                        history.hasRivals || order > 0 || (order == 0 && applied() >= frontier.getValue()), "a confirmed read was stale");
+                        history.hasRivals || order > 0 || (order == 0 && applied() >= frontier.getValue()),
+                        "a confirmed read was stale");
             }
             history.roundsConfirmed += answered.size();
             answered.clear();

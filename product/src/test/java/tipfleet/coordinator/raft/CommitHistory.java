@@ -94,6 +94,8 @@ final class CommitHistory {
     }
 
     private void requireKept(long term, long owed) {
-        require(contains(stateAtElection.get(term), owed), "the leader of term " + Terms.text(term) + " has lost a command that is owed");
+        require(
+                contains(stateAtElection.get(term), owed),
+                "the leader of term " + Terms.text(term) + " has lost a command that is owed");
     }
 }

@@ -67,7 +67,8 @@ class FoundingTest {
     @Test
     void aMemberWithAWorkingLeaderIgnoresAClaim() {
         SimulatedMachine founder = cluster.followers().getFirst();
-        for (SimulatedMachine machine : List.of(cluster.leader(), cluster.followers().getLast())) {
+        for (SimulatedMachine machine :
+                List.of(cluster.leader(), cluster.followers().getLast())) {
             send(founder, machine, null, new Claim(new Generation(first + 99, 1), false, LogPosition.START));
         }
 

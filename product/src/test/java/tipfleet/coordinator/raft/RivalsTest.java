@@ -75,7 +75,8 @@ class RivalsTest {
         cluster.run(100);
         cluster.awaitProgress(7500);
 
-        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
     }
 
     @Test

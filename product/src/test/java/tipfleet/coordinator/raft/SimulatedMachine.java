@@ -79,7 +79,8 @@ final class SimulatedMachine {
 
     /** From its next start on. The other machines still reach it. */
     void loseTheArchive() {
-        SimulatedArchive unreachable = new SimulatedArchive((task, delay) -> timeline.at(timeline.now() + delay, task), cluster.random);
+        SimulatedArchive unreachable =
+                new SimulatedArchive((task, delay) -> timeline.at(timeline.now() + delay, task), cluster.random);
         unreachable.away = true;
         archive = unreachable;
     }
@@ -123,7 +124,7 @@ final class SimulatedMachine {
                     (peer, envelope) -> later(() -> cluster.transmit(SimulatedMachine.this, peer, envelope)),
                     new Random(cluster.random.nextLong()),
                     () -> Instant.parse("2027-01-01T00:00:00Z").plusNanos(timeline.now() + calendarOffsetNanos),
- () -> holdsMovedSeat);
+                    () -> holdsMovedSeat);
             try {
                 member = new RaftMember(group, host, client, client, client);
             } catch (IOException e) {
