@@ -23,6 +23,11 @@ public interface Backend {
         callback.accept(ready());
     }
 
+    /** Whether this JSON-RPC request may wait for an upstream node, which can take far longer than a refusal does. */
+    default boolean mayWaitForNode(byte[] body) {
+        return false;
+    }
+
     /** Whether the ledger has left the tip's chain by a fork that the fleet cannot follow. */
     default boolean ledgerLost() {
         return false;

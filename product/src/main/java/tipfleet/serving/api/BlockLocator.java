@@ -79,7 +79,10 @@ public record BlockLocator(List<BlockName> newestFirst) {
         List<BlockName> abandoned = new ArrayList<>();
         BlockName block = last();
         while (block != null && !block.isOnChain(snapshot)) {
-            if (!abandoned.isEmpty() && isBeforeFirst(block, snapshot)) {
+            if (isBeforeFirst(block, snapshot) && isParentOfFirst(block, snapshot)) {
+                break;
+            }
+            if (isBeforeFirst(block, snapshot) && !abandoned.isEmpty()) {
                 return new Fork(abandoned, null);
             }
             abandoned.add(block);
@@ -92,6 +95,12 @@ public record BlockLocator(List<BlockName> newestFirst) {
 
     private static boolean isBeforeFirst(BlockName block, Snapshot snapshot) {
         return block.height() < snapshot.header().height() && snapshot.block(block.height()) == null;
+    }
+
+    /** It is on the chain, though the fleet never had it. Below height 0 there is no block to name. */
+    private static boolean isParentOfFirst(BlockName block, Snapshot snapshot) {
+        BlockHeader first = snapshot.block(block.height() + 1);
+        return block.height() >= 0 && first != null && first.parent().equals(block.hash());
     }
 
     private static @Nullable BlockName parent(BlockName block, Snapshot snapshot) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetAddress;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,10 @@ final class Dispatcher {
     private final long maxHeldBytes;
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final Set<Channel> upgraded = new LinkedHashSet<>();
+
+    /** The upgraded channels that a stop waits for. */
+    private final Set<Channel> awaited = new HashSet<>();
+
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final LoadShedder shedder;
     private final ConnectionParking<ClientConnection> parking;
@@ -110,16 +115,21 @@ final class Dispatcher {
         }
         connection.forget();
         connections.remove(connection);
+        Upgrade protocol = Objects.requireNonNull(port.upgrades.get(RequestHeaders.upgradeOf(request)));
         upgraded.add(channel);
+        if (protocol.endsWhenDrained()) {
+            awaited.add(channel);
+        }
         channel.closeFuture().addListener(_ -> {
             upgraded.remove(channel);
+            awaited.remove(channel);
             port.metrics.connections.decrementAndGet();
+            stopIfDone();
         });
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
         channel.pipeline().remove(SocketEvents.class);
         channel.pipeline().remove(RequestDecoder.class);
-        Objects.requireNonNull(port.upgrades.get(RequestHeaders.upgradeOf(request)))
-                .take(channel, request, backend);
+        protocol.take(channel, request, backend);
     }
 
     /** Responds to a request that needs no tip. */
@@ -160,7 +170,11 @@ final class Dispatcher {
     void closed(ClientConnection connection) {
         connections.remove(connection);
         port.metrics.connections.decrementAndGet();
-        if (stopping && connections.isEmpty()) {
+        stopIfDone();
+    }
+
+    private void stopIfDone() {
+        if (stopping && connections.isEmpty() && awaited.isEmpty()) {
             stopped.complete(null);
         }
     }
@@ -266,10 +280,12 @@ final class Dispatcher {
         boolean running = execute(() -> {
             stopping = true;
             List.copyOf(connections).forEach(ClientConnection::finish);
-            if (connections.isEmpty()) {
-                stopped.complete(null);
-            }
-            Runnable dropAll = () -> List.copyOf(connections).forEach(connection -> connection.drop("stopping"));
+            tell(Upgrade.Event.DRAINING);
+            stopIfDone();
+            Runnable dropAll = () -> {
+                List.copyOf(connections).forEach(connection -> connection.drop("stopping"));
+                List.copyOf(awaited).forEach(Channel::close);
+            };
             loop.schedule(dropAll, graceNanos, TimeUnit.NANOSECONDS);
         });
         return running ? stopped : CompletableFuture.completedFuture(null);

@@ -58,7 +58,9 @@ final class PendingRequest implements Recipient {
     @Override
     public void answered(@Nullable TipName tip, Answer answer) {
         boolean large = answer.body().remaining() > PIECE_BYTES;
-        if (waiting && large && !connection.tryReserve(this, answer.body().remaining())) {
+        // One that names no block may have sent a transaction. It is never refused, and with no room counts as small
+        // ones do.
+        if (waiting && large && !connection.tryReserve(this, answer.body().remaining()) && tip != null) {
             refused(Refusals.NO_ROOM);
         } else if (waiting) {
             boolean kept = large || connection.sendsAtOnce(this);

@@ -17,6 +17,11 @@ public interface Upgrade {
     /** The header's value, in lower case. */
     String protocol();
 
+    /** Whether its channels finish their work and close by themselves after {@link Event#DRAINING}. A stop waits for those. */
+    default boolean endsWhenDrained() {
+        return false;
+    }
+
     /**
      * Takes over a channel, on its event loop. The pipeline is empty and nothing has been sent, not even the 101. The
      * channel still counts towards the limit on connections, but its time-outs and memory are the taker's to bound.

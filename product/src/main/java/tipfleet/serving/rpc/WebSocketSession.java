@@ -2,11 +2,9 @@ package tipfleet.serving.rpc;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
@@ -15,7 +13,6 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
@@ -27,6 +24,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +36,13 @@ import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
+import tipfleet.serving.answer.Loops;
 import tipfleet.serving.answer.Recipient;
 import tipfleet.serving.answer.TipName;
 import tipfleet.serving.api.Answer;
 import tipfleet.serving.api.Route;
 import tipfleet.serving.api.Status;
 import tipfleet.serving.api.Turn;
-import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.Upgrade;
 
 /**
@@ -52,6 +50,7 @@ import tipfleet.serving.http.Upgrade;
  *
  * <p>It does one thing at a time, and starts the next only when the socket has taken all of the last. So a subscription's
  * id comes before its notifications, none follows its end, and a slow client falls behind on the chain and not in memory.
+ * Only the calls of its {@link NodeLane} run beside that.
  */
 final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame> {
     static final int MAX_SUBSCRIPTIONS = 32;
@@ -60,7 +59,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             new Refused("overloaded", "this server has no room for another large filter; retry, or make it smaller");
     private static final long PING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    /** For a client that is silent or leaves an answer unread, and for a subscription that is refused again and again. */
+    /** For a client that is silent, and for a subscription that is refused again and again. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** For the client to read why the socket ends. Closing on one that is still sending would reset the connection. */
@@ -73,19 +72,18 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private final Backend backend;
     private final SocketMemory memory;
     private final InetAddress client;
+    private final SocketWriter writer;
     private final Map<String, Subscription> subscriptions = new HashMap<>();
     private final Queue<Runnable> work = new ArrayDeque<>();
+    private final NodeLane nodeLane = new NodeLane();
     private int queuedMessages;
 
-    /** The weight of the queued messages, with the one that is being answered. */
+    /** The weight of the messages that have no answer yet. */
     private long messageBytes;
 
-    private int answeringBytes;
-    private int reservedBytes;
     private boolean busy;
+    private boolean draining;
     private boolean closing;
-    private boolean sending;
-    private long sendDeadlineNanos;
     private long heardNanos;
     private long pingedNanos;
 
@@ -94,6 +92,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         this.backend = backend;
         this.memory = memory;
         client = FairBudget.clientOf(channel);
+        writer = new SocketWriter(channel, memory.unsent(), client);
         heardNanos = nowNanos();
         pingedNanos = heardNanos;
     }
@@ -125,17 +124,15 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         long nowNanos = nowNanos();
-        if (sending || !channel.config().isAutoRead()) {
+        if (writer.isSending() || !channel.config().isAutoRead()) {
             // A ping waits behind what is being sent, and a pong behind the messages that have not been read.
             heardNanos = nowNanos;
         }
-        if (nowNanos - heardNanos > (closing ? CLOSING_NANOS : PATIENCE_NANOS)
-                || (sending && nowNanos - sendDeadlineNanos > 0)) {
+        if (nowNanos - heardNanos > (closing ? CLOSING_NANOS : PATIENCE_NANOS) || writer.isOverdue(nowNanos)) {
             channel.close();
-        } else if (closing) {
-            return;
         } else if (event == Upgrade.Event.DRAINING) {
-            enqueue(() -> close(WebSocketCloseStatus.SERVICE_RESTART, "this server is stopping"));
+            draining = true;
+            closeIfDrained();
         } else if (!subscriptions.isEmpty() && backend.ledgerLost()) {
             close(WebSocketCloseStatus.INTERNAL_SERVER_ERROR, "ledger_lost: a fork was too deep to follow");
         } else {
@@ -159,28 +156,40 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 "");
     }
 
+    /** A message that comes once the server is stopping is not begun, so that the socket can end. */
     private void queue(byte[] message) {
-        int weight = message.length + MESSAGE_OVERHEAD_BYTES;
-        if (!memory.messages().tryTake(client, beyondFree(messageBytes + weight) - beyondFree(messageBytes))) {
+        if (draining) {
+            return;
+        }
+        if (!memory.messages().tryTake(client, beyondFree(messageBytes + weight(message)) - beyondFree(messageBytes))) {
             close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many messages are waiting for their answers");
             return;
         }
-        messageBytes += weight;
+        messageBytes += weight(message);
         queuedMessages++;
-        channel.config().setAutoRead(false);
+        readIfRoom();
         enqueue(() -> {
-            answeringBytes = weight;
-            channel.config().setAutoRead(--queuedMessages == 0);
+            queuedMessages--;
             received(message);
+            readIfRoom();
         });
     }
 
-    private void releaseMessages(long bytes) {
+    private void readIfRoom() {
+        channel.config().setAutoRead(closing || (queuedMessages == 0 && !nodeLane.isFull()));
+    }
+
+    private void releaseMessages(long weight) {
+        // Closing gives back the room of all of them.
+        long left = Math.max(0, messageBytes - weight);
         if (messageBytes > SocketMemory.FREE_MESSAGE_BYTES) {
-            memory.messages().add(client, beyondFree(messageBytes - bytes) - beyondFree(messageBytes));
+            memory.messages().add(client, beyondFree(left) - beyondFree(messageBytes));
         }
-        messageBytes -= bytes;
-        answeringBytes = 0;
+        messageBytes = left;
+    }
+
+    private static int weight(byte[] message) {
+        return message.length + MESSAGE_OVERHEAD_BYTES;
     }
 
     private static long beyondFree(long messageBytes) {
@@ -188,54 +197,92 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void received(byte[] body) {
+        Runnable answered = () -> {
+            releaseMessages(weight(body));
+            done();
+        };
         // Every other message is left for a replica's worker to parse.
-        Request request = new String(body, ISO_8859_1).contains("subscribe") ? Request.parse(body) : null;
+        String text = new String(body, ISO_8859_1);
+        Request request = text.contains("subscribe") ? Request.parse(body) : null;
         if (request != null
                 && !request.batch()
                 && request.entries().getFirst() instanceof Request.Call call
                 && !call.isNotification()) {
             if (call.method().equals("eth_subscribe")) {
-                subscribe(call, body);
+                subscribe(call, body, answered);
                 return;
             }
             if (call.method().equals("eth_unsubscribe")) {
-                reply(call, () -> unsubscribe(new Params(call.params(), 1, 1).get(0, Params::text)));
+                reply(call, () -> unsubscribe(new Params(call.params(), 1, 1).get(0, Params::text)), answered);
                 return;
             }
         }
-        ask(Call.rpc(body), answer -> send(answer.copy().body()), refused -> refuse(body, refused));
+        if (backend.mayWaitForNode(body)) {
+            nodeLane.add(text.contains("eth_sendRawTransaction"), () -> call(body, () -> leaveLane(body)));
+            done();
+        } else {
+            call(body, answered);
+        }
     }
 
-    private void subscribe(Request.Call call, byte[] body) {
+    private void leaveLane(byte[] body) {
+        Loops.offer(channel.eventLoop(), () -> {
+            releaseMessages(weight(body));
+            nodeLane.ended();
+            readIfRoom();
+            closeIfDrained();
+        });
+    }
+
+    private void call(byte[] body, Runnable then) {
+        ask(
+                Call.rpc(body),
+                (tip, answer) -> {
+                    if (tip == null) {
+                        // It may have sent a transaction, so it must not be refused.
+                        sendOrClose(answer.copy().body(), then);
+                    } else if (!writer.trySend(answer.copy().body(), then)) {
+                        refuse(body, Refusals.NO_ROOM, then);
+                    }
+                },
+                refused -> refuse(body, refused, then));
+    }
+
+    private void subscribe(Request.Call call, byte[] body, Runnable then) {
         if (subscriptions.size() == MAX_SUBSCRIPTIONS) {
-            reply(call, () -> {
-                throw new RpcException(
-                        RpcException.Code.INVALID_INPUT, "at most " + MAX_SUBSCRIPTIONS + " subscriptions a socket");
-            });
+            String limit = "at most " + MAX_SUBSCRIPTIONS + " subscriptions a socket";
+            reply(
+                    call,
+                    () -> {
+                        throw new RpcException(RpcException.Code.INVALID_INPUT, limit);
+                    },
+                    then);
             return;
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
         Subscription subscription =
                 new Subscription("0x%016x%016x".formatted(random.nextLong(), random.nextLong()), body);
         if (!memory.filters().tryTake(client, subscription.sharedBytes())) {
-            refuse(body, NO_ROOM_FOR_FILTER);
+            refuse(body, NO_ROOM_FOR_FILTER, then);
             return;
         }
         // It takes no turn before its reply has been sent, since turns queue behind this message.
         subscriptions.put(subscription.id, subscription);
         ask(
                 subscription.nextCall(),
-                answer -> {
+                (_, answer) -> {
                     if (answer.status() == Status.PARTIAL) {
-                        subscription.took(answer);
+                        Turn first = Turn.of(answer.copy());
+                        subscription.position = first.position();
+                        sendOrClose(first.bytes(), then);
                     } else {
                         unsubscribe(subscription.id);
-                        send(answer.copy().body());
+                        sendOrClose(answer.copy().body(), then);
                     }
                 },
                 refused -> {
                     unsubscribe(subscription.id);
-                    refuse(body, refused);
+                    refuse(body, refused, then);
                 });
     }
 
@@ -247,35 +294,23 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         return ended != null;
     }
 
-    private void reply(Request.Call call, BooleanSupplier result) {
+    private void reply(Request.Call call, BooleanSupplier result, Runnable then) {
         RpcReplies replies = new RpcReplies(false);
         replies.result(call, () -> replies.results.json.raw(Boolean.toString(result.getAsBoolean())));
-        sendOwn(replies.finish());
+        sendOrClose(ByteBuffer.wrap(replies.finish()), then);
     }
 
-    private void refuse(byte[] body, Refused refused) {
-        sendOwn(new JsonRpc().refuse(body, refused.message()));
+    private void refuse(byte[] body, Refused refused, Runnable then) {
+        sendOrClose(ByteBuffer.wrap(new JsonRpc().refuse(body, refused.message())), then);
     }
 
-    /** Sends a reply that no backend made. It is large only if the message's ids were. */
-    private void sendOwn(byte[] reply) {
-        if (tryReserve(reply.length)) {
-            send(ByteBuffer.wrap(reply));
-        } else {
+    private void sendOrClose(ByteBuffer lines, Runnable then) {
+        if (!writer.trySend(lines, then)) {
             close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many answers are waiting for their clients");
         }
     }
 
-    /** A small send takes no shared room, so that those who leave large ones unread cannot cut off the rest. */
-    private boolean tryReserve(int bytes) {
-        if (bytes > Recipient.PIECE_BYTES && memory.unsent().tryTake(client, bytes)) {
-            reservedBytes = bytes;
-        }
-        return bytes <= Recipient.PIECE_BYTES || reservedBytes > 0;
-    }
-
-    /** Either outcome must end in {@link #send}, {@link #done} or {@link #close}. */
-    private void ask(Call call, Consumer<Answer> onAnswer, Consumer<Refused> onRefusal) {
+    private void ask(Call call, BiConsumer<@Nullable TipName, Answer> onAnswer, Consumer<Refused> onRefusal) {
         backend.answer(call, new Recipient() {
             @Override
             public boolean isWaiting() {
@@ -289,13 +324,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
             @Override
             public void answered(@Nullable TipName tip, Answer answer) {
-                if (closing) {
-                    return;
-                }
-                if (tryReserve(answer.body().remaining())) {
-                    onAnswer.accept(answer);
-                } else {
-                    onRefusal.accept(Refusals.NO_ROOM);
+                if (!closing) {
+                    onAnswer.accept(tip, answer);
                 }
             }
 
@@ -308,25 +338,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         });
     }
 
-    /** Sends each line as a message, and goes on when the socket has taken them. The bytes must not change. */
-    private void send(ByteBuffer lines) {
-        sending = true;
-        sendDeadlineNanos = nowNanos() + PATIENCE_NANOS + QueryLimits.readingNanos(lines.remaining());
-        ChannelFuture sent = channel.newSucceededFuture();
-        for (ByteBuf rest = Unpooled.wrappedBuffer(lines);
-                rest.isReadable();
-                rest.skipBytes(rest.isReadable() ? 1 : 0)) {
-            int length = rest.bytesBefore((byte) '\n');
-            sent = channel.write(
-                    new TextWebSocketFrame(rest.readRetainedSlice(length < 0 ? rest.readableBytes() : length)));
-        }
-        channel.flush();
-        sent.addListener(_ -> {
-            sending = false;
-            done();
-        });
-    }
-
+    /** The work must end in {@link #done} or {@link #close}. */
     private void enqueue(Runnable next) {
         work.add(next);
         if (!busy) {
@@ -336,9 +348,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
     /** Starts the next piece of work, in a task of its own, since answers can come at once and would nest. */
     private void done() {
-        releaseSent();
-        releaseMessages(answeringBytes);
-        Runnable next = closing || !channel.isActive() ? null : work.poll();
+        Runnable next = work.poll();
         busy = next != null;
         if (next != null) {
             channel.eventLoop().execute(() -> {
@@ -347,13 +357,20 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 }
             });
         }
+        closeIfDrained();
+    }
+
+    private void closeIfDrained() {
+        if (draining && !busy && nodeLane.isEmpty()) {
+            close(WebSocketCloseStatus.SERVICE_RESTART, "this server is stopping");
+        }
     }
 
     private void close(WebSocketCloseStatus status, String reason) {
         if (!closing) {
             forget();
             heardNanos = nowNanos();
-            channel.config().setAutoRead(true);
+            readIfRoom();
             channel.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(_ -> {
                 if (channel instanceof DuplexChannel socket) {
                     socket.shutdownOutput();
@@ -366,22 +383,13 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private void forget() {
         closing = true;
         work.clear();
+        nodeLane.clear();
         releaseMessages(messageBytes);
         List.copyOf(subscriptions.keySet()).forEach(this::unsubscribe);
-        if (!sending) {
-            releaseSent();
-        }
     }
 
     private long nowNanos() {
         return channel.eventLoop().ticker().nanoTime();
-    }
-
-    private void releaseSent() {
-        if (reservedBytes > 0) {
-            memory.unsent().add(client, -reservedBytes);
-            reservedBytes = 0;
-        }
     }
 
     private final class Subscription {
@@ -406,33 +414,36 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         }
 
         void wake() {
-            if (!queued) {
+            if (!queued && !draining && !closing) {
                 queued = true;
                 enqueue(this::takeTurn);
             }
         }
 
+        private void takeTurn() {
+            queued = false;
+            if (subscriptions.containsKey(id)) {
+                ask(nextCall(), (_, answer) -> took(answer), this::refused);
+            } else {
+                done();
+            }
+        }
+
         /** Going on after a turn that failed would leave a gap that the client could not see, so the socket ends. */
-        void took(Answer answer) {
+        private void took(Answer answer) {
             if (answer.status() != Status.PARTIAL) {
                 close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a block's logs are too large; use eth_getLogs");
                 return;
             }
             Turn turn = Turn.of(answer.copy());
+            if (!writer.trySend(turn.bytes(), WebSocketSession.this::done)) {
+                refused(Refusals.NO_ROOM);
+                return;
+            }
             position = turn.position();
             refusedSinceNanos = Timing.NEVER;
             if (turn.behind()) {
                 wake();
-            }
-            send(turn.bytes());
-        }
-
-        private void takeTurn() {
-            queued = false;
-            if (subscriptions.containsKey(id)) {
-                ask(nextCall(), this::took, this::refused);
-            } else {
-                done();
             }
         }
 

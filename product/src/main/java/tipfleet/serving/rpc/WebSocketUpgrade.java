@@ -50,6 +50,11 @@ public final class WebSocketUpgrade implements Upgrade {
     }
 
     @Override
+    public boolean endsWhenDrained() {
+        return true;
+    }
+
+    @Override
     public void take(Channel channel, HttpRequest request, Backend backend) {
         InetAddress client = FairBudget.clientOf(channel);
         // Netty's handshaker finds its place in the pipeline by these two.

@@ -152,10 +152,12 @@ final class SplitRequest {
         JsonNode name = block.hasNonNull("blockHash")
                 ? block.path("blockHash")
                 : block.hasNonNull("blockNumber") ? block.path("blockNumber") : block;
-        if (name.isMissingNode() || name.isNull() || name.stringValue("").equals("latest")) {
+        boolean isHash = block.hasNonNull("blockHash") || name.stringValue("").length() == 2 + 2 * Hash.BYTES;
+        if (name.isMissingNode()
+                || name.isNull()
+                || (!isHash && name.stringValue("").equals("latest"))) {
             return call.put("method", LATEST);
         }
-        boolean isHash = name.stringValue("").length() == 2 + 2 * Hash.BYTES;
         call.put("method", isHash ? "eth_getBlockByHash" : "eth_getBlockByNumber");
         call.putArray("params").add(name).add(false);
         return call;

@@ -79,6 +79,11 @@ public final class Upstream implements AutoCloseable {
         }
 
         @Override
+        public boolean mayWaitForNode(byte[] body) {
+            return UpstreamMethods.mayNeedNode(body);
+        }
+
+        @Override
         public boolean ready() {
             return replicas.ready();
         }

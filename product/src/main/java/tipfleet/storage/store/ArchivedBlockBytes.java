@@ -15,10 +15,11 @@ import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.blockfile.ByteSource;
 import tipfleet.storage.history.ArchiveTurns;
 import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.history.Parallel;
 import tipfleet.storage.history.SlowReads;
 
-/** A block's file in the archive, for one query. Each call there is slow, so it reads ahead: further as a scan goes on. */
+/** A block's file in the archive, for one query or a shared index. Each call there is slow, so it reads ahead: further as a scan goes on. */
 final class ArchivedBlockBytes implements ByteSource {
     private static final int LEAST_READ_BYTES = 8 * 1024;
     private static final int MOST_READ_AHEAD_BYTES = 1 << 20;
@@ -120,6 +121,10 @@ final class ArchivedBlockBytes implements ByteSource {
             int ahead = span != null && span.has(position, 0) ? Math.min(MOST_READ_AHEAD_BYTES, 4 * span.length()) : 0;
             span = fetch(position, Math.max(into.length, Math.max(LEAST_READ_BYTES, ahead)));
             last = span;
+        }
+        if (!span.bytes().isDone() && !SlowReads.areAllowed()) {
+            // Queries share a block's index, so this may be another's read, and the caller an event loop.
+            throw new NotCoveredException();
         }
         try {
             System.arraycopy(Parallel.await(span.bytes()), (int) (position - span.position()), into, 0, into.length);

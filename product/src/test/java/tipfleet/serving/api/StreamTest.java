@@ -234,6 +234,19 @@ class StreamTest {
                 .isEqualTo(400);
     }
 
+    @Test
+    void theParentOfTheFirstBlockIsAnAncestorThoughItIsNotStored() throws IOException {
+        moveTo(A9);
+        Wire stream = openAt("/v1/stream?blocks=all&after=8:" + A8.hash());
+        assertThat(stream.event()).containsEntry("id", "9:" + A9.hash());
+
+        moveTo(B9);
+
+        assertThat(forkIn(stream.event()).at("/data/commonAncestor/hash").asString())
+                .isEqualTo(A8.hash().toString());
+        assertThat(stream.event()).containsEntry("id", "9:" + B9.hash());
+    }
+
     private Wire open(String... headers) throws IOException {
         return openAt("/v1/stream", headers);
     }

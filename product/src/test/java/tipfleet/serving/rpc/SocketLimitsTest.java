@@ -16,12 +16,16 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tipfleet.serving.admission.ManualGate;
+import tipfleet.serving.admission.TipGate;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.Recipient;
@@ -129,6 +133,39 @@ class SocketLimitsTest {
         sockets.forEach(EmbeddedChannel::finishAndReleaseAll);
     }
 
+    @Test
+    void callsThatWaitForTheNodeHoldUpNoOthersAndItsSendsKeepTheirOrder() {
+        EmbeddedChannel socket = embedded();
+        String read = frame(TEXT, CALL.replace("blockNumber", "gasPrice"));
+        String send = frame(TEXT, CALL.replace("blockNumber", "sendRawTransaction"));
+
+        socket.writeInbound(buffer(read + read + send + send + frame(TEXT, CALL)));
+        assertThat(asked).as("both reads and the replicas' call").hasSize(3);
+
+        for (int[] answeredAndAsked : new int[][] {{0, 3}, {1, 4}, {3, 5}}) {
+            asked.get(answeredAndAsked[0]).answered(null, new Answer(Status.OK, UTF_8.encode("1")));
+            socket.runPendingTasks();
+            assertThat(asked).hasSize(answeredAndAsked[1]);
+        }
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
+    void aStopWaitsForASocketsCallAndThenClosesItWith1012() throws Exception {
+        replica.gate.mode = ManualGate.Mode.HOLD;
+        Wire socket = open("127.0.0.1").send(frame(TEXT, CALL));
+        Consumer<TipGate.Admission> call = replica.gate.nextCall();
+
+        Thread stopping = Thread.startVirtualThread(replica.server::close);
+        assertThat(stopping.join(Duration.ofMillis(300))).isFalse();
+        call.accept(replica.gate.pin());
+
+        assertThat(new String(nextPayload(socket), UTF_8)).contains("0x9");
+        assertThat(closeCode(socket)).isEqualTo(1012);
+        socket.close();
+        stopping.join();
+    }
+
     private EmbeddedChannel embedded() {
         return embedded(new WebSocketUpgrade());
     }
@@ -144,6 +181,11 @@ class SocketLimitsTest {
             @Override
             public void answer(Call call, Recipient recipient) {
                 asked.add(recipient);
+            }
+
+            @Override
+            public boolean mayWaitForNode(byte[] body) {
+                return !new String(body, UTF_8).contains("eth_blockNumber");
             }
 
             @Override

@@ -133,6 +133,21 @@ class SplitRequestTest {
         KnownIssue.shows(() -> assertThat(reply.toString()).doesNotContain("may or may not"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0x1", "latest"})
+    void whateverIsGivenAsABlockHashIsLookedUpAsOne(String name) {
+        String call = "{'jsonrpc':'2.0','id':1,'method':'eth_call','params':[{},{'blockHash':'%s'}]}".formatted(name);
+        SplitRequest request =
+                new SplitRequest(Request.parse(call.replace('\'', '"').getBytes(UTF_8)));
+        SplitRequest.Replicas echo = batch -> {
+            throw new IllegalStateException(new String(batch, UTF_8));
+        };
+        RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress());
+
+        assertThatThrownBy(() -> request.answer(echo, new NodeCalls(node, () -> true), memory))
+                .hasMessageContaining("eth_getBlockByHash");
+    }
+
     private JsonNode after(long millis, JsonNode result) {
         calls.incrementAndGet();
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));

@@ -1,0 +1,37 @@
+package tipfleet.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tipfleet.serving.api.Sample.A9;
+
+import java.lang.reflect.Proxy;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.history.ArchiveTurns;
+import tipfleet.storage.history.NotCoveredException;
+import tipfleet.storage.history.SlowReads;
+
+class ArchivedBlockBytesTest {
+    @Test
+    void aThreadThatMayNotWaitDoesNotWaitForAnothersRead() {
+        CompletableFuture<Optional<byte[]>> reply = new CompletableFuture<Optional<byte[]>>()
+                .completeOnTimeout(Optional.of(new byte[100]), 20, TimeUnit.SECONDS);
+        ObjectStore hung = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> reply.get());
+        ArchivedBlockBytes shared = new ArchivedBlockBytes.Reads(
+                        new ArchivedBlocks(hung), new LongAdder(), new ArchiveTurns(() -> false))
+                .of(new BlockInfo(A9.header(), 100, A9.hash()));
+        SlowReads.allow(System.nanoTime() + TimeUnit.MINUTES.toNanos(1), () -> {
+            shared.prefetch(0);
+            return null;
+        });
+
+        assertThatThrownBy(() -> shared.read(0, new byte[8])).isInstanceOf(NotCoveredException.class);
+        reply.complete(Optional.of(new byte[100]));
+    }
+}
