@@ -9,4 +9,5 @@ repeats got `accepted`, since "not staged" was read as "in the tree".
 the tree. A replica answers `/v1/stored` from its settled log alone, and says "not found" only if it has all the entries that the
 feed's chain has forgotten.
 
-**Tests.** `FeedNodeTest.aStagedRivalThatWasDroppedIsAbandonedAndStaysOutOfTheArchive` and `StoredRouteTest`.
+**Tests.** `FeedNodeTest.aStagedRivalThatWasDroppedIsAbandonedAndStaysOutOfTheArchive` and 
+`DroppedBlockTest.aReplicaVouchesForNoUnsettledFileAndDeniesABlockOnlyIfItHasEnoughOfTheLog`.

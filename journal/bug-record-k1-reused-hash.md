@@ -5,8 +5,9 @@ archive was enough. The hash then named the newer block in queries and in `expor
 
 **Cause.** The archive got the whole 250 ms before the replicas were asked, and a time-out counted as "never used".
 
-**Fix.** The feed asks both at once. A replica's word comes first for 100 ms, since the archive may still lack a block after an
-outage; then the first answer counts. If nobody can say within 2 s, the post gets 503 `replicas_away`.
+**Fix.** The feed asks a few replicas, and after 100 ms the archive as well, and the first answer counts. If nobody can say within
+5 s, the post gets 503 `replicas_away`. The first fix still asked the archive for the block's file, [which proves
+nothing](bug-ops2-upgrade-accepts-reused-hash.md).
 
 **Cost.** Each new block costs a look-up at a few replicas. While the archive is away and no replica can search all of history, no
 new block is taken.

@@ -1,5 +1,8 @@
 package tipfleet.ingest.feed;
 
+import tipfleet.runtime.os.Resources;
+import java.net.Socket;
+import tipfleet.storage.history.LogPages;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -333,6 +336,23 @@ class FeedNodeTest {
     }
 
     @Test
+    void publishersThatVanishInMidPostDoNotKeepTheFeedBusy() throws Exception {
+        Block second = blocks.child(first, 1);
+        byte[] begun = "POST /v1/blocks HTTP/1.1\r\nHost: feed\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n{"
+                .formatted(network.credentials().secret())
+                .getBytes(UTF_8);
+        try (Resources silent = new Resources()) {
+            // Each request takes at least 1 MB of the 64 that there are.
+            for (int i = 0; i < 64; i++) {
+                silent.add(new Socket(url.getHost(), url.getPort())).getOutputStream().write(begun);
+            }
+            await().atMost(EVENTUALLY).untilAsserted(() -> assertThatThrownBy(() -> client.publish(first)).hasMessageContaining("feed_busy"));
+
+            assertThat(new FeedClient(api, url, EVENTUALLY).publish(second).status()).isEqualTo(Receipt.Status.ACCEPTED);
+        }
+    }
+
+    @Test
     void aPublisherThatIsTooFarAheadGetsInOnceTheTipMoves() throws Exception {
         Block head = first;
         for (int ahead = 1; ahead < FakeCoordinator.MAX_AHEAD; ahead++) {
@@ -393,6 +413,8 @@ class FeedNodeTest {
                 new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
         await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 80);
 
+        new LogPages(Archives.over(bucket)).write(coordinator.settled());
+
         coordinator.replicaKnowsHistory = false;
         assertRefused(() -> client.publish(reused), 409, "conflicting_block");
         bucket.setAway(true);
@@ -408,6 +430,18 @@ class FeedNodeTest {
         assertThat(client.publish(blocks.child(head, 1)).status()).isEqualTo(Receipt.Status.ACCEPTED);
 
         bucket.setAway(true);
+        assertThatThrownBy(() -> client.publish(reused)).hasMessageContaining("replicas_away");
+    }
+
+    @Test
+    void anArchiveThatLacksOldBlocksDoesNotVouchForAHash() throws Exception {
+        List<Block> served = serve(80);
+        Block head = served.getLast();
+        await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 80);
+        bucket.wipe();
+        coordinator.replicaKnowsHistory = false;
+        Block reused = new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
+
         assertThatThrownBy(() -> client.publish(reused)).hasMessageContaining("replicas_away");
     }
 

@@ -44,7 +44,7 @@ final class Fates {
         } else if (reading.status() != null) {
             return reading.status();
         }
-        Optional<OldBlocks.Stored> old = oldBlocks.find(block.hash(), reading.chain());
+        Optional<OldBlocks.Stored> old = oldBlocks.lookUp(block.hash(), reading.chain()).await();
         return old.filter(entry -> entry.info().equals(block))
                 .map(OldBlocks.Stored::fate)
                 .orElseThrow(() -> notReached("the fleet has forgotten the block without serving it; post it again"));

@@ -47,7 +47,7 @@ public final class FeedNode implements AutoCloseable {
     public static FeedNode start(FeedSettings settings, Network network, ObjectStore archive) throws IOException {
         FeedNode node = new FeedNode();
         try {
-            node.open(settings, network, new ArchivedBlocks(archive));
+            node.open(settings, network, archive);
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -60,7 +60,7 @@ public final class FeedNode implements AutoCloseable {
         resources.close();
     }
 
-    private void open(FeedSettings settings, Network network, ArchivedBlocks archive) throws IOException {
+    private void open(FeedSettings settings, Network network, ObjectStore archive) throws IOException {
         DataDirectory data = resources.add(network.openData(settings.data(), "feed"));
         Spool spool = new Spool(data.resolve("blocks"), System::nanoTime);
         // Release 0.4.0 kept there what it had seen of the chain, which the archive's records have replaced.
@@ -79,7 +79,7 @@ public final class FeedNode implements AutoCloseable {
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, registrar::replicas));
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
         Intake intake = new Intake(registrar, oldBlocks, spool, relay);
-        SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, archive, oldBlocks, registrar::current));
+        SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current));
         Runnable heartbeat = () -> registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
         links.scheduleAtFixedRate(Lifecycle.orCrash(heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
         describe(data, registrar, spool, archiver);

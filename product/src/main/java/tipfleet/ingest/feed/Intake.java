@@ -15,7 +15,6 @@ import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Block;
-import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.runtime.net.ApiException;
@@ -63,9 +62,8 @@ final class Intake {
      */
     BlockInfo accept(List<Posted> line, Placement placement) throws IOException, InterruptedException {
         Chain chain = registrar.awaitChain();
-        boolean attached = hangsFromTree(line.getFirst().block(), chain);
         boolean namesHead = PostRules.namesHead(chain, placement);
-        List<Prepared> blocks = InParallel.map(line, block -> prepare(block, attached, namesHead, chain));
+        List<Prepared> blocks = InParallel.map(line, block -> prepare(block, namesHead, chain));
         BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
         for (Prepared block : blocks) {
@@ -84,30 +82,21 @@ final class Intake {
     }
 
     /** A known block gets the file that it was registered with, in whichever format that was. */
-    private Prepared prepare(Posted posted, boolean attached, boolean namesHead, Chain chain)
+    private Prepared prepare(Posted posted, boolean namesHead, Chain chain)
             throws InterruptedException {
         Block block = posted.block();
         BlockInfo known = chain.known(block.hash());
         if (known != null) {
             return matching(posted, known, standing(known, namesHead, chain), chain);
-        } else if (!attached && chain.findDropped(block.hash()) != null) {
-            return new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount());
-        } else if (!attached && block.height() - 1 <= ChainViews.finalHeight(chain)) {
-            // Whether it is refused or known, the replicas' word is enough.
-            OldBlocks.Stored old = oldBlocks.find(block.hash(), chain).orElse(null);
-            return old == null
-                    ? new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount())
-                    : matching(posted, old.info(), Standing.SETTLED, chain);
         }
-        OldBlocks.EarlierUses uses = posted.earlierUses();
-        if (uses == null || uses.settledCount() < LogPage.firstRemembered(chain)) {
-            uses = oldBlocks.earlierUses(block.hash(), chain);
+        OldBlocks.LookUp lookUp = posted.earlierUse();
+        if (lookUp == null || lookUp.settledCount() < LogPage.firstRemembered(chain)) {
+            lookUp = oldBlocks.lookUp(block.hash(), chain);
         }
-        List<Hash> digests = uses.digests();
-        if (!digests.isEmpty() && !digests.contains(posted.file().info().digest())) {
-            throw PostRefusals.of(Verdict.CONFLICTING_BLOCK, posted.file().info(), chain);
-        }
-        return new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount());
+        OldBlocks.Stored old = lookUp.await().orElse(null);
+        return old == null
+                ? new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount())
+                : matching(posted, old.info(), Standing.SETTLED, chain);
     }
 
     /** A post that names the head may say that the ledger has returned to an abandoned block, which the log must hear. */
@@ -124,14 +113,6 @@ final class Intake {
                 .orInFormatOf(known, posted.block())
                 .orElseThrow(() -> PostRefusals.of(Verdict.CONFLICTING_BLOCK, known, chain));
         return new Prepared(file, false, standing, chain.settledCount());
-    }
-
-    /** No settled block does. */
-    private static boolean hangsFromTree(Block block, Chain chain) {
-        Chain.Root root = chain.root();
-        return chain.find(block.parent()) != null
-                || chain.findStaged(block.parent()) != null
-                || (root != null && root.hash().equals(block.parent()));
     }
 
     /**

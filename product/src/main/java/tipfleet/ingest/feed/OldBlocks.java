@@ -2,6 +2,7 @@ package tipfleet.ingest.feed;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -9,11 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -23,22 +23,25 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
-import tipfleet.storage.archive.ArchivedBlocks;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.history.ArchivedLog;
 
-/** Asks the archive and the replicas about blocks that the coordinator has forgotten, so that the feed needs no index. */
+/**
+ * Looks in the part of the settled log that the coordinator has forgotten, so that the feed needs no index. The replicas
+ * and the archive each have that log, and each says "not found" only if it has all of that part. Whether the archive has
+ * a block's file proves nothing: after an outage or an upgrade it lacks many.
+ */
 final class OldBlocks implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(OldBlocks.class);
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(2);
 
-    /** The archive may lack a block that is still being uploaded, so its word waits this long for a replica's. */
+    /** Half of the time that a publisher gives a post. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** The archive needs a few reads for each run, so it is asked only if no replica has answered by then. */
     private static final Duration REPLICAS_FIRST = Duration.ofMillis(100);
 
-    /** An entry of a replica's settled log. An abandoned block was served once, and is not on the final chain. */
-    record Stored(
-            BlockHeader header,
-            long sizeBytes,
-            Hash digest,
-            @Nullable Boolean abandoned) {
+    /** An entry of the settled log. An abandoned block was served once, and is not on the final chain. */
+    record Stored(BlockHeader header, long sizeBytes, Hash digest, @Nullable Boolean abandoned) {
         BlockInfo info() {
             return new BlockInfo(header, sizeBytes, digest);
         }
@@ -49,72 +52,48 @@ final class OldBlocks implements AutoCloseable {
     }
 
     /**
-     * A question about a hash, which is under way.
+     * A look-up that is under way.
      *
-     * @param settledCount how much of the settled log it covers, together with the chain that it was asked for
-     * @param answer empty if nobody could say
+     * @param settledCount how much of the settled log it covers, together with the chain that it was started for
      */
-    record EarlierUses(long settledCount, CompletableFuture<Optional<List<Hash>>> answer) {
-        /** Waits for the digests of the files that have had the hash. */
-        List<Hash> digests() {
-            return answer.join()
-                    .orElseThrow(() -> new ApiException(
-                            503,
-                            "replicas_away",
-                            "neither the archive nor a replica can say whether the hash is new; retry"));
+    record LookUp(long settledCount, Future<Optional<Stored>> answer) {
+        /** Throws the 503 to answer with if nobody can say. */
+        Optional<Stored> await() throws InterruptedException {
+            try {
+                return answer.get();
+            } catch (ExecutionException e) {
+                throw new ApiException(
+                        503,
+                        "replicas_away",
+                        "neither a replica nor the archive can say whether the hash is new (" + e.getCause() + "); retry");
+            }
         }
     }
 
     private final ApiClient api;
-    private final ArchivedBlocks archive;
+    private final ObjectStore archive;
     private final Supplier<List<Peer>> replicas;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    OldBlocks(ApiClient api, ArchivedBlocks archive, Supplier<List<Peer>> replicas) {
+    OldBlocks(ApiClient api, ObjectStore archive, Supplier<List<Peer>> replicas) {
         this.api = api;
         this.archive = archive;
         this.replicas = replicas;
     }
 
-    /** Asks the archive and the replicas at once about a hash that the chain does not know. */
-    EarlierUses earlierUses(Hash block, Chain chain) {
-        if (LogPage.firstRemembered(chain) == 0) {
-            return new EarlierUses(chain.settledCount(), CompletableFuture.completedFuture(Optional.of(List.of())));
-        }
-        CompletableFuture<Optional<List<Hash>>> settled =
-                answerOf(() -> find(block, chain).map(Stored::digest).stream().toList());
-        CompletableFuture<Optional<List<Hash>>> archived = answerOf(() -> archive.versions(block, TIMEOUT).stream()
-                .map(ArchivedBlocks.Version::digest)
-                .toList());
-        return new EarlierUses(
-                chain.settledCount(),
-                settled.copy()
-                        .completeOnTimeout(Optional.empty(), REPLICAS_FIRST.toNanos(), TimeUnit.NANOSECONDS)
-                        .thenCompose(early -> early.isPresent() ? settled : either(settled, archived)));
-    }
-
-    /**
-     * Looks among the settled entries that the chain has forgotten. It asks several replicas at once and takes the first
-     * answer, so a paused one costs nothing. A replica says "not found" only if it has all of those entries.
-     */
-    Optional<Stored> find(Hash block, Chain chain) throws InterruptedException {
+    /** Looks for a hash that the chain does not know. The first answer counts, so a paused replica costs nothing. */
+    LookUp lookUp(Hash block, Chain chain) {
         long forgotten = LogPage.firstRemembered(chain);
         if (forgotten == 0) {
-            return Optional.empty();
+            return new LookUp(chain.settledCount(), CompletableFuture.completedFuture(Optional.empty()));
         }
-        List<Callable<Optional<Stored>>> questions = replicas.get().stream()
-                .<Callable<Optional<Stored>>>map(
-                        replica -> () -> ask(replica, "/v1/stored/" + block + "?settled=" + forgotten))
-                .toList();
-        if (questions.isEmpty()) {
-            throw unavailable("none is live");
-        }
-        try {
+        List<Callable<Optional<Stored>>> questions = new ArrayList<>();
+        for (Peer replica : replicas.get()) {
             // Cancelling the slower questions would close their connections, and each would need a new TLS handshake.
-            return threads.invokeAny(questions.stream().map(this::uncancellable).toList());
-        } catch (ExecutionException e) {
-            throw unavailable(String.valueOf(e.getCause()));
+            questions.add(threads.submit(() -> ask(replica, "/v1/stored/" + block + "?settled=" + forgotten))::get);
         }
+        questions.add(() -> askArchive(block, chain));
+        return new LookUp(chain.settledCount(), threads.submit(() -> threads.invokeAny(questions, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)));
     }
 
     @Override
@@ -123,35 +102,9 @@ final class OldBlocks implements AutoCloseable {
         api.close();
     }
 
-    private <T> CompletableFuture<Optional<T>> answerOf(Callable<T> question) {
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            try {
-                                return Optional.of(question.call());
-                            } catch (Exception e) {
-                                LOG.debug("no word of a hash: {}", e.toString());
-                                return Optional.<T>empty();
-                            }
-                        },
-                        threads)
-                .completeOnTimeout(Optional.empty(), TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    }
-
-    /** The first answer, or nothing if neither gives one. */
-    private static <T> CompletableFuture<Optional<T>> either(
-            CompletableFuture<Optional<T>> one, CompletableFuture<Optional<T>> other) {
-        CompletableFuture<Optional<T>> oneFirst = one.thenCompose(answer -> answer.isPresent() ? one : other);
-        CompletableFuture<Optional<T>> otherFirst = other.thenCompose(answer -> answer.isPresent() ? other : one);
-        return oneFirst.applyToEither(otherFirst, answer -> answer);
-    }
-
-    private <T> Callable<T> uncancellable(Callable<T> question) {
-        return threads.submit(question)::get;
-    }
-
     private Optional<Stored> ask(Peer replica, String path) throws IOException, InterruptedException {
         try {
-            return Optional.of(api.get(api.uri(replica.api(), path), Stored.class, TIMEOUT));
+            return Optional.of(api.get(api.uri(replica.api(), path), Stored.class, REPLICA_TIMEOUT));
         } catch (ApiException e) {
             if (e.status() == 404) {
                 return Optional.empty();
@@ -160,8 +113,9 @@ final class OldBlocks implements AutoCloseable {
         }
     }
 
-    private static ApiException unavailable(String cause) {
-        return new ApiException(
-                503, "replicas_away", "no replica can say whether the block has settled (" + cause + "); retry");
+    private Optional<Stored> askArchive(Hash hash, Chain chain) throws IOException, InterruptedException {
+        Thread.sleep(REPLICAS_FIRST);
+        return Optional.ofNullable(new ArchivedLog(archive, chain).find(hash))
+                .map(entry -> new Stored(entry.block().header(), entry.block().sizeBytes(), entry.block().digest(), entry.abandoned()));
     }
 }

@@ -24,8 +24,8 @@ import tipfleet.storage.relay.Relay;
  * with its header, so it spreads while it is still arriving.
  */
 final class PostReader {
-    /** @param earlierUses the question about its hash, if that could be asked while the block was still arriving */
-    record Posted(Block block, EncodedBlock file, boolean pushed, OldBlocks.@Nullable EarlierUses earlierUses) {}
+    /** @param earlierUse the question about its hash, if that could be asked while the block was still arriving */
+    record Posted(Block block, EncodedBlock file, boolean pushed, OldBlocks.@Nullable LookUp earlierUse) {}
 
     /** Gives the whole block, and may add its transactions to the encoder on the way. */
     private interface Arrival {
@@ -80,11 +80,11 @@ final class PostReader {
     private Posted encode(BlockHeader header, long binaryBytes, Arrival arrival) throws IOException {
         Chain chain = registrar.lastKnown();
         boolean looksNew = registrar.current() != null && chain.known(header.hash()) == null;
-        OldBlocks.EarlierUses earlierUses = looksNew ? oldBlocks.earlierUses(header.hash(), chain) : null;
+        OldBlocks.LookUp earlierUse = looksNew ? oldBlocks.lookUp(header.hash(), chain) : null;
         try (BlockPush push = new BlockPush(header, binaryBytes, chain, spool, relay)) {
             BlockEncoder encoder = new BlockEncoder(header, binaryBytes, push);
             Block block = arrival.await(encoder);
-            return new Posted(block, encoder.finish(block), push.isPushed(), earlierUses);
+            return new Posted(block, encoder.finish(block), push.isPushed(), earlierUse);
         }
     }
 

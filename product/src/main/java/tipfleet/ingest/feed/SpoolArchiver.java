@@ -122,8 +122,7 @@ final class SpoolArchiver implements AutoCloseable {
     }
 
     private boolean isSuperseded(BlockInfo block, Chain current) throws InterruptedException {
-        return oldBlocks
-                .find(block.hash(), current)
+        return oldBlocks.lookUp(block.hash(), current).await()
                 .filter(old -> !old.info().equals(block))
                 .isPresent();
     }

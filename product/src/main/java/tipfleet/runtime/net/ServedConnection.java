@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class ServedConnection extends ChannelInboundHandlerAdapter implements AutoCloseable {
     private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
     private static final Duration TRANSFER_LIMIT = Duration.ofMinutes(2);
+
+    /** A handler may set memory aside by a body's declared length, which a client that has vanished must not keep. */
+    private static final Duration STALL_LIMIT = Duration.ofSeconds(10);
+
     private static final int MAX_HEADER_BYTES = 16_384;
 
     /** Each header is kept as objects of some 130 bytes, however short it is. */
@@ -68,6 +72,7 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
     private final InputStream body = new Body();
     private ByteBuf piece = Unpooled.EMPTY_BUFFER;
     private long deadlineNanos;
+    private boolean lengthDeclared;
     private boolean bodyEnded;
     private boolean continueOwed;
 
@@ -114,9 +119,10 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
     /** Throws once the client has left or has been idle for too long. */
     HttpRequest nextRequest() throws IOException {
         deadlineNanos = System.nanoTime() + IDLE_LIMIT.toNanos();
-        HttpRequest request = (HttpRequest) take();
+        HttpRequest request = (HttpRequest) take(IDLE_LIMIT);
         ReferenceCountUtil.release(request);
         deadlineNanos = System.nanoTime() + TRANSFER_LIMIT.toNanos();
+        lengthDeclared = HttpUtil.isContentLengthSet(request);
         bodyEnded = request.decoderResult().isFailure();
         continueOwed = HttpUtil.is100ContinueExpected(request);
         return request;
@@ -168,7 +174,7 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
             send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
         while (!piece.isReadable() && !bodyEnded) {
-            HttpContent content = (HttpContent) take();
+            HttpContent content = (HttpContent) take(lengthDeclared ? STALL_LIMIT : TRANSFER_LIMIT);
             piece.release();
             piece = content.content();
             bodyEnded = content instanceof LastHttpContent;
@@ -180,12 +186,12 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
         return piece.isReadable();
     }
 
-    private Object take() throws IOException {
+    private Object take(Duration silence) throws IOException {
         if (decoded.isEmpty()) {
             channel.config().setAutoRead(true);
         }
         try {
-            Object next = decoded.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            Object next = decoded.poll(Math.min(silence.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
             if (next == null || next == END) {
                 decoded.add(END);
                 throw new IOException("the client left, or was too slow");

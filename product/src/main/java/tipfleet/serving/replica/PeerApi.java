@@ -67,26 +67,27 @@ final class PeerApi {
         }
     }
 
-    /** A block's record is given even if its file is lost or evicted. */
+    /**
+     * Gives a block's entry in the settled log, even if its file is lost or evicted. An unsettled file says nothing, since
+     * the fleet may have dropped its block. "Not found" covers at least the first {@code settled} entries.
+     */
     private static void describe(ApiCall call, BlockStore store, boolean caughtUp) throws IOException {
         Hash hash = call.segment(2, Hash::parse);
-        BlockInfo unsettled = store.unsettled(hash);
+        long needed = call.parameter("settled") == null ? 0 : call.parameter("settled", Long::parseLong);
+        boolean complete = caughtUp && store.settledCount() >= needed;
         Settled entry;
         try {
-            entry = unsettled == null
-                    ? SlowReads.allow(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> store.settled(hash))
-                    : null;
+            entry = SlowReads.allow(System.nanoTime() + LOOK_UP_TIME.toNanos(), () -> store.settled(hash));
         } catch (HistoryUnavailableException e) {
             throw new ApiException(503, "history_unavailable", "this replica cannot say: " + e.getMessage());
         }
-        BlockInfo block = entry == null ? unsettled : entry.block();
-        // Until it has caught up, a replica cannot tell a block that has settled since from one that was dropped.
-        if (block == null || (!caughtUp && entry == null)) {
-            throw caughtUp
-                    ? new ApiException(404, "not_found", "this replica has no such block")
+        if (entry == null) {
+            throw complete
+                    ? new ApiException(404, "not_found", "no such block has settled")
                     : new ApiException(503, "catching_up", "this replica lacks part of the history");
         }
+        BlockInfo block = entry.block();
         call.respondJson(
-                200, new Stored(block.header(), block.sizeBytes(), block.digest(), entry != null && entry.abandoned()));
+                200, new Stored(block.header(), block.sizeBytes(), block.digest(), entry.abandoned()));
     }
 }

@@ -98,6 +98,10 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
         send(new ToFeed.Judged(term, block, Placement.HEAD, verdict, -1, false));
     }
 
+    synchronized List<Settled> settled() {
+        return settled;
+    }
+
     synchronized void elect() {
         losesAnswers = false;
         cutOff = false;

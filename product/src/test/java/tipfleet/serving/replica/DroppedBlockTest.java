@@ -154,6 +154,20 @@ class DroppedBlockTest {
     }
 
     @Test
+    void aReplicaVouchesForNoUnsettledFileAndDeniesABlockOnlyIfItHasEnoughOfTheLog() throws Exception {
+        ApiServer server = open.add(ApiServer.bind(network, 0));
+        PeerApi.addStoreRoutes(server, store, () -> true, () -> true);
+        server.start();
+        String beyondItsLog = "/v1/stored/" + dropped.hash() + "?settled=1";
+
+        assertThatThrownBy(() -> ask(server, dropped)).hasMessageContaining("no such block has settled");
+        try (ApiClient api = network.apiClient()) {
+            assertThatThrownBy(() -> api.get(api.uri(server.endpoint(), beyondItsLog), BlockInfo.class, Duration.ofMinutes(1)))
+                    .hasMessageContaining("lacks part of the history");
+        }
+    }
+
+    @Test
     void aReplicaThatIsNotProvedGivesPeersNothingOfItsLog() throws Exception {
         Stores.addAndSettle(store, first, false);
         ApiServer server = open.add(ApiServer.bind(network, 0));
