@@ -317,6 +317,8 @@ paths:
                   tip: {oneOf: [$ref: '#/components/schemas/Header', type: 'null']}
                   finalHeight: {type: integer, description: No fork replaces a block at or below it.}
                   stateFrom: {type: integer, description: "The first height at which every account is known, or 0."}
+                  safe: {type: [integer, 'null'], description: "The head's mark."}
+                  finalized: {type: [integer, 'null'], description: "The head's mark."}
                   blocks:
                     description: The newest final block and every spent block that is not settled, parents first.
                     type: array
@@ -326,7 +328,7 @@ paths:
                     type: array
                     items: {$ref: '#/components/schemas/Header'}
                   missing:
-                    description: Unserved blocks that no live feed has. Post them again with head=false.
+                    description: Unserved blocks that no live feed has, and served ones of which no copy is left. Post them again with head=false.
                     type: array
                     items: {$ref: '#/components/schemas/Hash'}
         '401': {$ref: '#/components/responses/Rejected'}

@@ -9,6 +9,9 @@ a fork that is too deep.
 `fork_too_deep`, as does a block that was only staged and now asks for the head, so a true deep fork still raises the alarm. Only
 the verdict changes, so old and new nodes keep the same tree.
 
-**Cost.** Up to 50 kB more in each copy of the chain, by arithmetic.
+The first fix kept hashes alone, so other content under a dropped hash got 202 too. A model that tested it saw that; the chain now
+keeps the start of each digest, and such a post gets `conflicting_block`.
+
+**Cost.** Up to 75 kB more in each copy of the chain, by arithmetic.
 
 **Test.** `PostHistoryTest.aLateRepeatOfABlockThatWasNeverServedRaisesNoAlarmButItsChildDoes`.

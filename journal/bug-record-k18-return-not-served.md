@@ -9,4 +9,8 @@ older answer. The tip returns to A's branch with that branch's next new block.
 **Fix.** Such a post now raises `Ledger-Lost` and the alarm. No late repeat can do that, since the block that its `after` names is
 never the head again. A new block ends the alarm, and so does a post of the head with `after` set to itself.
 
-**Test.** `PostHistoryTest.aReturnToAnAbandonedBlockRaisesTheAlarmUntilTheLedgerIsBack`.
+At first the feed answered for a settled block by itself, so a return to one raised nothing. A model that tested the clients found
+that. The feed now passes such a post on to the log.
+
+**Tests.** `FeedNodeTest.aReturnToAnAbandonedBlockRaisesTheAlarmHoweverLongAgoItSettled` and
+`PostHistoryTest.aReturnToAnAbandonedBlockRaisesTheAlarmUntilTheLedgerIsBack`.

@@ -1,8 +1,5 @@
 package tipfleet.ingest.feed;
 
-import tipfleet.runtime.os.Resources;
-import java.net.Socket;
-import tipfleet.storage.history.LogPages;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
@@ -56,11 +56,13 @@ import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
+import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
+import tipfleet.storage.history.LogPages;
 import tipfleet.testing.KnownIssue;
 
 class FeedNodeTest {
@@ -240,7 +242,7 @@ class FeedNodeTest {
         }
 
         assertThat(client.ledger().head()).isEqualTo(next.header());
-        assertThat(coordinator.returns).hasValue(0);
+        assertThat(coordinator.alarms).hasValue(0);
     }
 
     @Test
@@ -338,17 +340,23 @@ class FeedNodeTest {
     @Test
     void publishersThatVanishInMidPostDoNotKeepTheFeedBusy() throws Exception {
         Block second = blocks.child(first, 1);
-        byte[] begun = "POST /v1/blocks HTTP/1.1\r\nHost: feed\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n{"
-                .formatted(network.credentials().secret())
-                .getBytes(UTF_8);
+        byte[] begun =
+                "POST /v1/blocks HTTP/1.1\r\nHost: feed\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n{"
+                        .formatted(network.credentials().secret())
+                        .getBytes(UTF_8);
         try (Resources silent = new Resources()) {
             // Each request takes at least 1 MB of the 64 that there are.
             for (int i = 0; i < 64; i++) {
-                silent.add(new Socket(url.getHost(), url.getPort())).getOutputStream().write(begun);
+                silent.add(new Socket(url.getHost(), url.getPort()))
+                        .getOutputStream()
+                        .write(begun);
             }
-            await().atMost(EVENTUALLY).untilAsserted(() -> assertThatThrownBy(() -> client.publish(first)).hasMessageContaining("feed_busy"));
+            await().atMost(EVENTUALLY)
+                    .untilAsserted(() ->
+                            assertThatThrownBy(() -> client.publish(first)).hasMessageContaining("feed_busy"));
 
-            assertThat(new FeedClient(api, url, EVENTUALLY).publish(second).status()).isEqualTo(Receipt.Status.ACCEPTED);
+            assertThat(new FeedClient(api, url, EVENTUALLY).publish(second).status())
+                    .isEqualTo(Receipt.Status.ACCEPTED);
         }
     }
 
@@ -440,7 +448,8 @@ class FeedNodeTest {
         await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 80);
         bucket.wipe();
         coordinator.replicaKnowsHistory = false;
-        Block reused = new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
+        Block reused =
+                new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
 
         assertThatThrownBy(() -> client.publish(reused)).hasMessageContaining("replicas_away");
     }
@@ -598,6 +607,35 @@ class FeedNodeTest {
 
         assertThat(client.ledger().missing()).containsExactly(second.hash());
         assertThat(client.ledger().head()).isEqualTo(second.header());
+    }
+
+    @Test
+    void aServedBlockThatHasNoCopyLeftIsListedUntilItIsPostedAgain() throws Exception {
+        serve(2);
+        feed.close();
+        coordinator.lost = List.of(first.hash());
+        startFeed("wiped");
+        assertThat(client.ledger().missing()).containsExactly(first.hash());
+
+        client.restore(first);
+
+        assertThat(client.ledger().missing()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 80})
+    void aReturnToAnAbandonedBlockRaisesTheAlarmHoweverLongAgoItSettled(int height) throws Exception {
+        Block left = blocks.child(first, 1);
+        client.publish(left);
+        coordinator.moveTip(left.hash());
+        Block head = serve(height).getLast();
+        assertThat(client.publish(left).status()).isEqualTo(Receipt.Status.ABANDONED);
+        assertThat(coordinator.alarms).hasValue(0);
+
+        assertThat(client.publish(left, Placement.HEAD.onlyAfter(head.hash())).status())
+                .isEqualTo(Receipt.Status.ABANDONED);
+
+        assertThat(coordinator.alarms).hasValue(1);
     }
 
     @Test

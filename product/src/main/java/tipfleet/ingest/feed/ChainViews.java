@@ -12,6 +12,7 @@ import tipfleet.protocol.chain.Registered;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Staged;
 import tipfleet.protocol.chain.Tip;
+import tipfleet.protocol.ledger.Hash;
 
 /** What the chain means to a publisher. */
 final class ChainViews {
@@ -38,14 +39,21 @@ final class ChainViews {
                 .toList();
     }
 
-    /** @param tip the one that is served; the chain's may be only chosen */
-    static LedgerView ledger(Chain chain, @Nullable Tip tip, Predicate<BlockInfo> stored) {
+    /**
+     * @param tip the one that is served; the chain's may be only chosen
+     * @param lost served blocks that have no copy left
+     */
+    static LedgerView ledger(Chain chain, @Nullable Tip tip, List<Hash> lost, Predicate<BlockInfo> stored) {
         Registered head = chain.head();
         Finality marks = head == null ? Finality.NONE : head.finality();
         Stream<BlockInfo> newestFinal = chain.recentSettled().reversed().stream()
                 .filter(entry -> !entry.abandoned())
                 .limit(1)
                 .map(Settled::block);
+        Stream<Hash> unserved = Stream.concat(
+                        backlog(chain).stream(), chain.staged().stream().map(Staged::block))
+                .filter(stored.negate())
+                .map(BlockInfo::hash);
         return new LedgerView(
                 head == null ? null : head.block().header(),
                 tip == null ? null : tip.block().header(),
@@ -57,9 +65,6 @@ final class ChainViews {
                         .map(BlockInfo::header)
                         .toList(),
                 chain.staged().stream().map(entry -> entry.block().header()).toList(),
-                Stream.concat(backlog(chain).stream(), chain.staged().stream().map(Staged::block))
-                        .filter(stored.negate())
-                        .map(BlockInfo::hash)
-                        .toList());
+                Stream.concat(lost.stream(), unserved).distinct().toList());
     }
 }

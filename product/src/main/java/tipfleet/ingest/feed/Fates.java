@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.ingest.publish.Receipt.Status;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.Dropped;
 import tipfleet.protocol.chain.Registered;
 import tipfleet.runtime.net.ApiException;
 
@@ -44,7 +45,8 @@ final class Fates {
         } else if (reading.status() != null) {
             return reading.status();
         }
-        Optional<OldBlocks.Stored> old = oldBlocks.lookUp(block.hash(), reading.chain()).await();
+        Optional<OldBlocks.Stored> old =
+                oldBlocks.lookUp(block.hash(), reading.chain()).await();
         return old.filter(entry -> entry.info().equals(block))
                 .map(OldBlocks.Stored::fate)
                 .orElseThrow(() -> notReached("the fleet has forgotten the block without serving it; post it again"));
@@ -55,8 +57,8 @@ final class Fates {
         BlockInfo known = chain.known(block.hash());
         Registered entry = chain.find(block.hash());
         if (!block.equals(known)) {
-            return new Reading(
-                    chain, known == null && chain.findDropped(block.hash()) != null ? Status.ABANDONED : null);
+            Dropped dropped = chain.findDropped(block.hash());
+            return new Reading(chain, dropped != null && dropped.is(block) ? Status.ABANDONED : null);
         } else if (entry == null) {
             return chain.recentSettled().stream()
                     .filter(settled -> settled.block().equals(block))

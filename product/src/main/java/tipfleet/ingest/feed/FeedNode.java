@@ -20,6 +20,7 @@ import tipfleet.protocol.chain.Peer;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.NodeReport;
+import tipfleet.protocol.message.ToFeed;
 import tipfleet.runtime.control.CoordinatorLinks;
 import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Network;
@@ -79,7 +80,8 @@ public final class FeedNode implements AutoCloseable {
         OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, registrar::replicas));
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
         Intake intake = new Intake(registrar, oldBlocks, spool, relay);
-        SpoolArchiver archiver = resources.add(new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current));
+        SpoolArchiver archiver =
+                resources.add(new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current));
         Runnable heartbeat = () -> registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
         links.scheduleAtFixedRate(Lifecycle.orCrash(heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
         describe(data, registrar, spool, archiver);
@@ -108,10 +110,14 @@ public final class FeedNode implements AutoCloseable {
         registrar.awaitChain();
         // In this order, the chain has the tip.
         Tip tip = registrar.awaitServedTip();
+        ToFeed.Missing missing = registrar.missing();
         return ChainViews.ledger(
                 registrar.lastKnown(),
                 tip,
-                block -> spool.has(block) || !registrar.missing().contains(block.hash()));
+                missing.lost().stream()
+                        .filter(hash -> spool.find(hash).isEmpty())
+                        .toList(),
+                block -> spool.has(block) || !missing.blocks().contains(block.hash()));
     }
 
     private EventLoopGroup eventLoop(String name) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.feed.PostReader.Posted;
+import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogPage;
@@ -15,6 +16,7 @@ import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.message.FromFeed;
 import tipfleet.protocol.message.ToFeed;
 import tipfleet.runtime.net.ApiException;
@@ -63,7 +65,9 @@ final class Intake {
     BlockInfo accept(List<Posted> line, Placement placement) throws IOException, InterruptedException {
         Chain chain = registrar.awaitChain();
         boolean namesHead = PostRules.namesHead(chain, placement);
-        List<Prepared> blocks = InParallel.map(line, block -> prepare(block, namesHead, chain));
+        Hash lastHash = line.getLast().block().hash();
+        List<Prepared> blocks = InParallel.map(
+                line, block -> prepare(block, namesHead && block.block().hash().equals(lastHash), chain));
         BlockInfo last = blocks.getLast().info();
         List<FromFeed.Register> posts = new ArrayList<>();
         for (Prepared block : blocks) {
@@ -73,7 +77,11 @@ final class Intake {
             }
         }
         ToFeed.Judged refusal = storeAndRegister(blocks, posts);
-        if (refusal != null) {
+        // The log takes an abandoned block that it has forgotten for a deep fork, which raises the alarm for a return.
+        boolean reportedReturn = refusal != null
+                && refusal.verdict() == Verdict.FORK_TOO_DEEP
+                && blocks.getLast().standing() == Standing.SERVED;
+        if (refusal != null && !reportedReturn) {
             throw refusal.roomUnknown()
                     ? PostRefusals.roomUnknown()
                     : PostRefusals.of(refusal.verdict(), refusal.block(), registrar.lastKnown());
@@ -82,8 +90,7 @@ final class Intake {
     }
 
     /** A known block gets the file that it was registered with, in whichever format that was. */
-    private Prepared prepare(Posted posted, boolean namesHead, Chain chain)
-            throws InterruptedException {
+    private Prepared prepare(Posted posted, boolean namesHead, Chain chain) throws InterruptedException {
         Block block = posted.block();
         BlockInfo known = chain.known(block.hash());
         if (known != null) {
@@ -96,7 +103,11 @@ final class Intake {
         OldBlocks.Stored old = lookUp.await().orElse(null);
         return old == null
                 ? new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount())
-                : matching(posted, old.info(), Standing.SETTLED, chain);
+                : matching(
+                        posted,
+                        old.info(),
+                        namesHead && old.fate() == Receipt.Status.ABANDONED ? Standing.SERVED : Standing.SETTLED,
+                        chain);
     }
 
     /** A post that names the head may say that the ledger has returned to an abandoned block, which the log must hear. */

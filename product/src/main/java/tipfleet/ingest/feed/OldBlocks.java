@@ -41,7 +41,11 @@ final class OldBlocks implements AutoCloseable {
     private static final Duration REPLICAS_FIRST = Duration.ofMillis(100);
 
     /** An entry of the settled log. An abandoned block was served once, and is not on the final chain. */
-    record Stored(BlockHeader header, long sizeBytes, Hash digest, @Nullable Boolean abandoned) {
+    record Stored(
+            BlockHeader header,
+            long sizeBytes,
+            Hash digest,
+            @Nullable Boolean abandoned) {
         BlockInfo info() {
             return new BlockInfo(header, sizeBytes, digest);
         }
@@ -65,7 +69,8 @@ final class OldBlocks implements AutoCloseable {
                 throw new ApiException(
                         503,
                         "replicas_away",
-                        "neither a replica nor the archive can say whether the hash is new (" + e.getCause() + "); retry");
+                        "neither a replica nor the archive can say whether the hash is new (" + e.getCause()
+                                + "); retry");
             }
         }
     }
@@ -93,7 +98,9 @@ final class OldBlocks implements AutoCloseable {
             questions.add(threads.submit(() -> ask(replica, "/v1/stored/" + block + "?settled=" + forgotten))::get);
         }
         questions.add(() -> askArchive(block, chain));
-        return new LookUp(chain.settledCount(), threads.submit(() -> threads.invokeAny(questions, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)));
+        return new LookUp(
+                chain.settledCount(),
+                threads.submit(() -> threads.invokeAny(questions, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)));
     }
 
     @Override
@@ -116,6 +123,10 @@ final class OldBlocks implements AutoCloseable {
     private Optional<Stored> askArchive(Hash hash, Chain chain) throws IOException, InterruptedException {
         Thread.sleep(REPLICAS_FIRST);
         return Optional.ofNullable(new ArchivedLog(archive, chain).find(hash))
-                .map(entry -> new Stored(entry.block().header(), entry.block().sizeBytes(), entry.block().digest(), entry.abandoned()));
+                .map(entry -> new Stored(
+                        entry.block().header(),
+                        entry.block().sizeBytes(),
+                        entry.block().digest(),
+                        entry.abandoned()));
     }
 }

@@ -100,7 +100,7 @@ final class Registrar {
     private volatile Chain chain = Chain.EMPTY;
     private volatile boolean isCurrent;
     private volatile Sources sources = Sources.NONE;
-    private volatile List<Hash> missing = List.of();
+    private volatile ToFeed.Missing missing = new ToFeed.Missing(0, 0, List.of(), List.of());
 
     /** @param held gives the digests of the unserved blocks that this feed has */
     Registrar(Peer self, Supplier<List<Hash>> held) {
@@ -124,8 +124,8 @@ final class Registrar {
         return sources.serving();
     }
 
-    /** The blocks that no live feed had at the last heartbeat. */
-    List<Hash> missing() {
+    /** What the fleet lacked at the last heartbeat. */
+    ToFeed.Missing missing() {
         return missing;
     }
 
@@ -247,7 +247,7 @@ final class Registrar {
                         .filter(registration -> registration.isAnsweredBy(judged))
                         .forEach(registration -> registration.outcome = judged);
             case ToFeed.Missing answer -> {
-                missing = answer.blocks();
+                missing = answer;
                 heardNanos = System.nanoTime();
                 isCurrent = copied && chain.version() == answer.chainVersion();
             }

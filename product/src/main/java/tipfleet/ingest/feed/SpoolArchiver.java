@@ -122,7 +122,9 @@ final class SpoolArchiver implements AutoCloseable {
     }
 
     private boolean isSuperseded(BlockInfo block, Chain current) throws InterruptedException {
-        return oldBlocks.lookUp(block.hash(), current).await()
+        return oldBlocks
+                .lookUp(block.hash(), current)
+                .await()
                 .filter(old -> !old.info().equals(block))
                 .isPresent();
     }

@@ -14,7 +14,8 @@ import tipfleet.protocol.ledger.Hash;
  * @param safe the head's mark, as is {@code finalized}; null if there is none
  * @param blocks the newest final block, if there is one, and then every spent block that is not settled, parents first
  * @param staged the blocks that have not been the head and have no descendant that has, parents first
- * @param missing the blocks that the tip still needs, or that are staged, whose bytes no live feed has; parents first
+ * @param missing the served blocks that have no copy left; and then those that the tip still needs, or that are staged, whose
+ *     bytes no live feed has, parents first
  */
 public record LedgerView(
         @Nullable BlockHeader head,

@@ -421,10 +421,10 @@ public record Chain(
         List<Dropped> all = new ArrayList<>(dropped);
         blocks.stream()
                 .filter(entry -> !survivors.contains(entry.hash()) && !entry.served() && !tipBranch.contains(entry))
-                .forEach(entry -> all.add(new Dropped(entry.hash(), true)));
+                .forEach(entry -> all.add(Dropped.of(entry.block(), true)));
         staged.stream()
                 .filter(entry -> !survivors.contains(entry.hash()))
-                .forEach(entry -> all.add(new Dropped(entry.hash(), false)));
+                .forEach(entry -> all.add(Dropped.of(entry.block(), false)));
         return all.subList(Math.max(0, all.size() - MAX_DROPPED), all.size());
     }
 

@@ -113,7 +113,9 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
     /** A dropped block that asks for nothing new is a late repeat. Any other post on its branch is a fork. */
     private static Verdict judgeDetached(Chain chain, BlockInfo block, Placement placement, Verdict otherwise) {
         Dropped dropped = chain.findDropped(block.hash());
-        if (dropped != null && (dropped.spent() || placement.staged())) {
+        if (dropped != null && !dropped.is(block)) {
+            return Verdict.CONFLICTING_BLOCK;
+        } else if (dropped != null && (dropped.spent() || placement.staged())) {
             return Verdict.KNOWN;
         }
         return dropped != null || chain.findDropped(block.parent()) != null ? Verdict.FORK_TOO_DEEP : otherwise;

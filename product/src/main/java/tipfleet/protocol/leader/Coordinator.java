@@ -173,7 +173,14 @@ public final class Coordinator {
         switch (message) {
             case FromFeed.Subscribe subscribe ->
                 feeds.subscribe(leader.term(), link, subscribe, log.chain(), served.epoch(), now);
-            case FromFeed.Heartbeat heartbeat -> feeds.heartbeat(leader.term(), link, heartbeat, log.chain(), now);
+            case FromFeed.Heartbeat heartbeat ->
+                feeds.heartbeat(
+                        leader.term(),
+                        link,
+                        heartbeat,
+                        log.chain(),
+                        leader.fleet().members(),
+                        now);
             case FromFeed.Register post -> {
                 feeds.registering(link, post.block(), now);
                 effects.propose(

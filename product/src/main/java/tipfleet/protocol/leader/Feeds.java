@@ -1,5 +1,6 @@
 package tipfleet.protocol.leader;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Outbox;
+import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
@@ -30,6 +32,9 @@ import tipfleet.protocol.message.ToFeed;
  * whose machine lost power can look open for a long time.
  */
 final class Feeds {
+    /** Each heartbeat is answered with them. The rest are named once these are back. */
+    private static final int MAX_LOST = 256;
+
     private static final class Subscriber {
         final Peer peer;
         final long incarnation;
@@ -95,14 +100,20 @@ final class Feeds {
         link.send(new ToFeed.ChainChanged(term, new ChainUpdate.Copy(chain), servedEpoch));
     }
 
-    void heartbeat(long term, Outbox<ToFeed> link, FromFeed.Heartbeat heartbeat, Chain chain, long now) {
+    void heartbeat(
+            long term,
+            Outbox<ToFeed> link,
+            FromFeed.Heartbeat heartbeat,
+            Chain chain,
+            Collection<Member> replicas,
+            long now) {
         Subscriber feed = subscribers.get(link);
         if (feed != null) {
             heard(feed, now);
             feed.report = heartbeat.report();
             feed.digests.clear();
             feed.digests.addAll(heartbeat.digests());
-            link.send(new ToFeed.Missing(term, chain.version(), missing(chain)));
+            link.send(new ToFeed.Missing(term, chain.version(), missing(chain), lost(replicas)));
         }
     }
 
@@ -193,6 +204,16 @@ final class Feeds {
         return Stream.concat(backlog, chain.staged().stream().map(Staged::block))
                 .filter(block -> copiesOf(block) == 0)
                 .map(BlockInfo::hash)
+                .toList();
+    }
+
+    private static List<Hash> lost(Collection<Member> replicas) {
+        return replicas.stream()
+                .filter(replica -> replica.state != ReplicaState.GONE)
+                .flatMap(replica -> Stream.ofNullable(replica.nodeReport))
+                .flatMap(report -> report.lostBlocks().stream())
+                .distinct()
+                .limit(MAX_LOST)
                 .toList();
     }
 

@@ -28,8 +28,13 @@ public sealed interface ToFeed {
     record Judged(long term, BlockInfo block, Placement placement, Verdict verdict, long request, boolean roomUnknown)
             implements ToFeed {}
 
-    /** The answer to a heartbeat: the blocks that are staged or that the tip still needs, and that no live feed has. */
-    record Missing(long term, long chainVersion, List<Hash> blocks) implements ToFeed {}
+    /**
+     * The answer to a heartbeat.
+     *
+     * @param blocks those that are staged or that the tip still needs, and that no live feed has
+     * @param lost served ones that a replica needs, and that neither its peers nor the archive have
+     */
+    record Missing(long term, long chainVersion, List<Hash> blocks, List<Hash> lost) implements ToFeed {}
 
     /** Another live process has this feed's name, so this one is not subscribed. */
     record NameInUse(long term) implements ToFeed {}

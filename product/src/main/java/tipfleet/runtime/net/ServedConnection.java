@@ -191,7 +191,8 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
             channel.config().setAutoRead(true);
         }
         try {
-            Object next = decoded.poll(Math.min(silence.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+            Object next =
+                    decoded.poll(Math.min(silence.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
             if (next == null || next == END) {
                 decoded.add(END);
                 throw new IOException("the client left, or was too slow");

@@ -87,7 +87,6 @@ final class PeerApi {
                     : new ApiException(503, "catching_up", "this replica lacks part of the history");
         }
         BlockInfo block = entry.block();
-        call.respondJson(
-                200, new Stored(block.header(), block.sizeBytes(), block.digest(), entry.abandoned()));
+        call.respondJson(200, new Stored(block.header(), block.sizeBytes(), block.digest(), entry.abandoned()));
     }
 }

@@ -40,11 +40,12 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
     static final long START_NANOS = 200_000_000;
 
     final Seats seats;
-    final AtomicInteger returns = new AtomicInteger();
+    final AtomicInteger alarms = new AtomicInteger();
     volatile boolean replicaKnowsHistory = true;
     volatile int maxAhead = MAX_AHEAD;
     volatile long stagingRoom = Long.MAX_VALUE;
     volatile boolean losesAnswers;
+    volatile List<Hash> lost = List.of();
     volatile boolean silent;
     volatile boolean cutOff;
 
@@ -143,14 +144,16 @@ final class FakeCoordinator implements LinkHandler<FromFeed, ForFeed>, AutoClose
                                             .digests()
                                             .contains(entry.block().digest()))
                                     .map(Registered::hash)
-                                    .toList()));
+                                    .toList(),
+                            lost));
                 }
             }
             case FromFeed.Register(BlockInfo block, Placement placement, long request, Long _) -> {
                 PostRules rules = new PostRules(maxAhead, stagingRoom);
                 Verdict verdict = rules.judge(chain, block, placement);
-                if (verdict == Verdict.KNOWN && rules.isReturn(chain, block, placement)) {
-                    returns.incrementAndGet();
+                if (verdict == Verdict.FORK_TOO_DEEP
+                        || (verdict == Verdict.KNOWN && rules.isReturn(chain, block, placement))) {
+                    alarms.incrementAndGet();
                 }
                 if (verdict == Verdict.REGISTERED) {
                     apply(

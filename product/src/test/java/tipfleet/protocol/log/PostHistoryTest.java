@@ -127,6 +127,8 @@ class PostHistoryTest {
                         post(losersChild, Placement.HEAD),
                         post(staged, Placement.STAGED)))
                 .containsOnly(Verdict.KNOWN);
+        assertThat(post(new BlockInfo(loser.header(), 1, new Hash(-1, 0, 0, 0)), Placement.HEAD))
+                .isEqualTo(Verdict.CONFLICTING_BLOCK);
         assertThat(state.tooDeepFork()).isNull();
 
         assertThat(post(staged, Placement.HEAD)).isEqualTo(Verdict.FORK_TOO_DEEP);

@@ -162,7 +162,8 @@ class DroppedBlockTest {
 
         assertThatThrownBy(() -> ask(server, dropped)).hasMessageContaining("no such block has settled");
         try (ApiClient api = network.apiClient()) {
-            assertThatThrownBy(() -> api.get(api.uri(server.endpoint(), beyondItsLog), BlockInfo.class, Duration.ofMinutes(1)))
+            assertThatThrownBy(() ->
+                            api.get(api.uri(server.endpoint(), beyondItsLog), BlockInfo.class, Duration.ofMinutes(1)))
                     .hasMessageContaining("lacks part of the history");
         }
     }
