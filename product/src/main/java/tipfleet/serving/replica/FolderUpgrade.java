@@ -10,13 +10,14 @@ import tipfleet.runtime.os.FleetId;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.history.ArchivedLog;
 
 /**
  * Lets a replica's folder from 0.4.0 take a fleet's id, but only if its settled blocks are on that fleet's chain.
  *
  * <p>They are all ancestors of the root of the chain that the folder stored last, so that one block decides. Say it is
  * block 100. If the fleet's root is 103, the folder's chain must have that very block above its own root. If the fleet's
- * is 98, the fleet's chain must have this 100. If the fleet has long gone on, its archive must have this 100.
+ * is 98, the fleet's chain must have this 100. If the fleet has long gone on, its archive or its settled log must have this 100.
  */
 public final class FolderUpgrade {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -55,7 +56,8 @@ public final class FolderUpgrade {
         if (theirRoot.hash().equals(root.hash())
                 || own.find(theirRoot.hash()) != null
                 || theirs.find(root.hash()) != null
-                || !new ArchivedBlocks(archive).versions(root.hash(), TIMEOUT).isEmpty()) {
+                || !new ArchivedBlocks(archive).versions(root.hash(), TIMEOUT).isEmpty()
+                || new ArchivedLog(archive, theirs).find(root.hash()) != null) {
             return fleet;
         }
         throw new IOException(

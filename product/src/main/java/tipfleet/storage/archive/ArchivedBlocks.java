@@ -60,7 +60,7 @@ public final class ArchivedBlocks {
 
     /** Uploads the block whatever the archive holds, to mend a damaged copy. */
     public void replace(BlockInfo block, Path file, Duration timeout) throws IOException {
-        Deadline deadline = Deadline.after(timeout);
+        Deadline deadline = Deadline.after(Deadline.forTransfer(block.sizeBytes(), timeout));
         // In this order, damage at any moment fails either the digest here or the checksum at the store.
         Checksum checksum = Checksum.of(file);
         BlockFile.verify(file, block);
@@ -75,7 +75,7 @@ public final class ArchivedBlocks {
 
     /** Writes a verified copy to {@code target}, unsynced. Returns false if the archive lacks the block. */
     public boolean download(BlockInfo block, Path target, Duration timeout) throws IOException {
-        if (!archive.download(key(block), target, timeout)) {
+        if (!archive.download(key(block), target, Deadline.forTransfer(block.sizeBytes(), timeout))) {
             return false;
         }
         try {

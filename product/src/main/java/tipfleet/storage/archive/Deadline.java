@@ -8,6 +8,11 @@ public record Deadline(long nanos) {
         return new Deadline(System.nanoTime() + timeout.toNanos());
     }
 
+    /** A transfer gets that timeout for each 16 MiB, or the largest objects would never get through a link that carries the usual ones. */
+    public static Duration forTransfer(long bytes, Duration timeout) {
+        return timeout.multipliedBy(Math.max(1, bytes >> 24));
+    }
+
     /** At least a millisecond, since a timeout of zero often means none. */
     public Duration left() {
         return Duration.ofNanos(Math.max(nanos - System.nanoTime(), 1_000_000));

@@ -171,9 +171,7 @@ public final class ArchivedCatalogs {
         Map<String, Catalog> sound = new LinkedHashMap<>();
         for (StoredObject object : listed) {
             Catalog one = alreadyRead.containsKey(object.key()) ? alreadyRead.get(object.key()) : read(object.key());
-            if (one == null) {
-                LOG.warn("{} in the archive is damaged or gone; going on with the others", object.key());
-            } else {
+            if (one != null) {
                 sound.put(object.key(), one);
             }
         }
@@ -188,9 +186,14 @@ public final class ArchivedCatalogs {
         return ~HexFormat.fromHexDigitsToLong(key, PREFIX.length(), PREFIX.length() + 2 * Long.BYTES);
     }
 
+    /** Null if it is damaged, or has been collected since it was listed. */
     private @Nullable Catalog read(String key) throws IOException {
-        List<byte[]> frames = ChecksummedFrames.scan(archive.get(key, TIMEOUT).orElse(new byte[0]))
-                .payloads();
+        byte[] content = archive.get(key, TIMEOUT).orElse(null);
+        List<byte[]> frames =
+                content == null ? List.of() : ChecksummedFrames.scan(content).payloads();
+        if (content != null && frames.size() != 1) {
+            LOG.warn("{} in the archive is damaged; going on with the others", key);
+        }
         return frames.size() == 1 ? CODEC.decode(frames.getFirst()) : null;
     }
 }

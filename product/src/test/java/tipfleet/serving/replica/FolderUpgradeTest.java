@@ -7,7 +7,9 @@ import static tipfleet.storage.archive.Archives.TIMEOUT;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.storage.archive.Archive;
@@ -38,6 +40,16 @@ class FolderUpgradeTest {
 
         assertThat(archive.marker(TIMEOUT))
                 .contains(FolderUpgrade.provenFleet(rootedAt(OURS), archive, _ -> rootedAt(OTHER)));
+    }
+
+    @Test
+    void folderThatIsBehindNeedNotWaitForTheUploadOfAllThatWentBefore() throws IOException {
+        GrowingChain fleet = new GrowingChain(1);
+        BlockInfo ownRoot = fleet.serve(fleet.add(null));
+        fleet.serve(fleet.add(ownRoot, 30));
+
+        assertThat(archive.marker(TIMEOUT))
+                .contains(FolderUpgrade.provenFleet(rootedAt(ownRoot.hash()), archive, _ -> fleet.get()));
     }
 
     private static Chain rootedAt(Hash hash) {

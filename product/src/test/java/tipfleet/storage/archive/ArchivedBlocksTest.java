@@ -7,6 +7,7 @@ import static tipfleet.storage.archive.Archives.TIMEOUT;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,16 @@ class ArchivedBlocksTest {
                 .containsExactly(new ArchivedBlocks.Version(block.digest(), block.sizeBytes()));
         assertThat(blocks.download(block, copy, TIMEOUT)).isTrue();
         assertThat(copy).hasSameBinaryContentAs(file);
+    }
+
+    @Test
+    void aLargeBlockGetsTimeInProportionToItsSize() throws IOException {
+        BlockInfo largest = new BlockInfo(block.header(), 256_000_000, block.digest());
+        Duration timeout = Duration.ofMillis(200);
+        store.setDelay(timeout.plusMillis(50));
+
+        assertThatThrownBy(() -> blocks.download(block, copy, timeout)).isInstanceOf(ArchiveAwayException.class);
+        assertThat(blocks.download(largest, copy, timeout)).isFalse();
     }
 
     @Test
