@@ -40,7 +40,7 @@ public final class ApiServer implements AutoCloseable {
     private static final String BEARER = "Bearer ";
     private static final int MAX_CONNECTIONS = 4096;
 
-    /** On a port that takes callers without certificates. Each can make the node hold about a third of a megabyte. */
+    /** On a port that takes callers without certificates. Each can make the node hold under a megabyte. */
     private static final int MAX_STRANGERS = 512;
 
     private static final Duration LAST_CALLS = Duration.ofSeconds(1);
@@ -190,6 +190,7 @@ public final class ApiServer implements AutoCloseable {
                 ApiCall call = new ApiCall(connection, connection.nextRequest());
                 if (strangers.contains(channel) && roleOf(call) != null) {
                     strangers.remove(channel);
+                    connection.trust();
                 }
                 calls.acquireUninterruptibly();
                 try {

@@ -21,6 +21,10 @@ public final class HalfClosure extends ChannelOutboundHandlerAdapter {
         channel.pipeline().addFirst(new HalfClosure());
     }
 
+    /** There is nothing left to read, and asking would fail as a write does. */
+    @Override
+    public void read(ChannelHandlerContext context) {}
+
     @Override
     public void flush(ChannelHandlerContext context) {
         Channel channel = context.channel();

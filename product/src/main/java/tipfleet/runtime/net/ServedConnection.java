@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,10 +66,17 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
     private static final int PIECE_BYTES = 65_536;
     private static final int MAX_QUEUED = 32;
     private static final long MAX_DISCARDED_BYTES = 1L << 30;
+
+    /** What may be queued for a caller that has shown no credentials. Reading stops at an eighth of it. */
+    private static final int MAX_STRANGER_BYTES = 512 << 10;
+
+    private static final int PIECE_OVERHEAD_BYTES = 200;
     private static final Object END = new Object();
 
     private final Channel channel;
     private final BlockingQueue<Object> decoded = new LinkedBlockingQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile boolean trusted;
     private final InputStream body = new Body();
     private ByteBuf piece = Unpooled.EMPTY_BUFFER;
     private long deadlineNanos;
@@ -91,8 +99,17 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        long bytes = queuedBytes.addAndGet(weight(message));
+        boolean stranger = !isTrusted();
+        if (stranger && bytes > MAX_STRANGER_BYTES) {
+            // One read may be thousands of tiny chunks, and at the end of the input Netty reads all of it, paused or
+            // not.
+            ReferenceCountUtil.release(message);
+            channel.close();
+            return;
+        }
         // Paused before the piece is queued, so the thread that takes it resumes reading before it waits again.
-        if (decoded.size() >= MAX_QUEUED) {
+        if (decoded.size() >= MAX_QUEUED || (stranger && bytes > MAX_STRANGER_BYTES / 8)) {
             channel.config().setAutoRead(false);
         }
         decoded.add(message);
@@ -126,6 +143,15 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
         bodyEnded = request.decoderResult().isFailure();
         continueOwed = HttpUtil.is100ContinueExpected(request);
         return request;
+    }
+
+    /** Its caller has shown a token. */
+    void trust() {
+        trusted = true;
+    }
+
+    boolean isTrusted() {
+        return trusted || peer() != null;
     }
 
     InputStream body() {
@@ -197,10 +223,16 @@ final class ServedConnection extends ChannelInboundHandlerAdapter implements Aut
                 decoded.add(END);
                 throw new IOException("the client left, or was too slow");
             }
+            queuedBytes.addAndGet(-weight(next));
             return next;
         } catch (InterruptedException e) {
             throw (IOException) new InterruptedIOException().initCause(e);
         }
+    }
+
+    private static int weight(Object message) {
+        return PIECE_OVERHEAD_BYTES
+                + (message instanceof HttpContent piece ? piece.content().readableBytes() : 0);
     }
 
     private static final class FewHeaders extends DefaultHttpHeaders {

@@ -28,6 +28,11 @@ public interface Backend {
         return false;
     }
 
+    /** Whether this request may send a transaction. Once it has begun, the port must not tell its client to retry. */
+    default boolean maySend(byte[] body) {
+        return false;
+    }
+
     /** Whether the ledger has left the tip's chain by a fork that the fleet cannot follow. */
     default boolean ledgerLost() {
         return false;

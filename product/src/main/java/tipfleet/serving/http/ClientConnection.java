@@ -84,7 +84,7 @@ final class ClientConnection {
 
     /** Whether another protocol may have the socket. */
     boolean isIdle() {
-        return requests.isEmpty() && !requests.isEnding() && writer.hasRoom();
+        return requests.isEmpty() && !requests.isEnding() && writer.isEmpty();
     }
 
     void inputEnded() {
@@ -120,16 +120,20 @@ final class ClientConnection {
                 sendFinished();
             } while (startNext(refusal));
             writer.flush();
+            if (!writer.hasRoom()) {
+                requests.backOff();
+            } else if (state == State.OPEN
+                    && writer.isEmpty()
+                    && requests.isEmpty()
+                    && requests.isEnding()
+                    && open == null) {
+                end();
+            }
+            requests.resumeIfRoom();
         } catch (RuntimeException | OutOfMemoryError e) {
             abort(e);
         }
         serving = false;
-        if (!writer.hasRoom()) {
-            requests.backOff();
-        } else if (state == State.OPEN && requests.isEmpty() && requests.isEnding() && open == null) {
-            end();
-        }
-        requests.resumeIfRoom();
         account();
     }
 
@@ -326,7 +330,9 @@ final class ClientConnection {
     private void abandon() {
         abandoned = true;
         PendingRequest oldest = requests.oldest();
-        if (oldest != null && open == null) {
+        if (oldest != null
+                && open == null
+                && !dispatcher.backend.maySend(oldest.request.body().array())) {
             oldest.refused(Refusals.HUNG_UP);
         }
     }

@@ -80,6 +80,11 @@ final class ResponseWriter {
         return unsentBytes == 0 && largeBody == null;
     }
 
+    /** Whether the socket has taken everything. */
+    boolean isEmpty() {
+        return hasRoom() && batch == null;
+    }
+
     void flush() {
         if (unsentBytes > 0 || yielding) {
             return;

@@ -202,8 +202,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             done();
         };
         // Every other message is left for a replica's worker to parse.
-        String text = new String(body, ISO_8859_1);
-        Request request = text.contains("subscribe") ? Request.parse(body) : null;
+        Request request = new String(body, ISO_8859_1).contains("subscribe") ? Request.parse(body) : null;
         if (request != null
                 && !request.batch()
                 && request.entries().getFirst() instanceof Request.Call call
@@ -218,7 +217,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             }
         }
         if (backend.mayWaitForNode(body)) {
-            nodeLane.add(text.contains("eth_sendRawTransaction"), () -> call(body, () -> leaveLane(body)));
+            nodeLane.add(backend.maySend(body), () -> call(body, () -> leaveLane(body)));
             done();
         } else {
             call(body, answered);

@@ -1,5 +1,7 @@
 package tipfleet.serving.upstream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -81,6 +83,11 @@ public final class Upstream implements AutoCloseable {
         @Override
         public boolean mayWaitForNode(byte[] body) {
             return UpstreamMethods.mayNeedNode(body);
+        }
+
+        @Override
+        public boolean maySend(byte[] body) {
+            return new String(body, ISO_8859_1).contains(UpstreamMethods.SEND);
         }
 
         @Override

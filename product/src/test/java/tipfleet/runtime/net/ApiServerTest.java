@@ -160,6 +160,17 @@ class ApiServerTest {
                 .isEqualTo(200);
     }
 
+    @Test
+    void aStrangerCannotQueueThousandsOfPiecesBehindARequest() throws IOException {
+        String pieces = Wire.request("POST", "/echo", "Transfer-Encoding: chunked") + "1\r\nx\r\n".repeat(5000);
+        try (Wire wire = new Wire(server.endpoint().port()).send(Wire.request("GET", "/slow") + pieces)) {
+            // The end of its input makes the transport read all of it, paused or not.
+            wire.socket.shutdownOutput();
+
+            assertThat(wire.closedByServer()).isTrue();
+        }
+    }
+
     private ApiServer start(int port) {
         return open.add(ApiServer.bind(network, port))
                 .route(

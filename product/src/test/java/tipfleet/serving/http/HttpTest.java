@@ -175,4 +175,18 @@ class HttpTest {
                 .extracting(Response::status)
                 .containsExactly(200, 400);
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 80})
+    void aClientThatPipelinesAndClosesItsSideGetsEveryResponse(int count) throws IOException {
+        // A call starts only after the response before it, so each is a write of its own.
+        String requests = Wire.post("/rpc", "{}").repeat(count);
+        for (int i = 0; i < 1000 / count; i++) {
+            try (Wire wire = new Wire(replica.server.port()).send(requests)) {
+                wire.socket.shutdownOutput();
+
+                assertThat(wire.readAll()).hasSize(count);
+            }
+        }
+    }
 }

@@ -189,6 +189,11 @@ class SocketLimitsTest {
             }
 
             @Override
+            public boolean maySend(byte[] body) {
+                return new String(body, UTF_8).contains("send");
+            }
+
+            @Override
             public boolean ready() {
                 return true;
             }
