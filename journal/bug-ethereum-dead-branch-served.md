@@ -6,7 +6,7 @@ Known from the manual, and reproduced by a model that tested the follower. After
 **Cause.** `FleetTree` took any known head for a node that lags, and waited for any branch over 6 lower in case its node was stuck.
 
 **Fix.** A fork inside the window is followed however low it is, since [the guard](bug-ethereum-stale-node-undoes-fork.md) now tells a stuck
-node by other means. A return cannot be followed, because no block is the tip twice. While no node stands on the head, the follower posts the
+node by other means. A return cannot be followed, because no block is the tip twice. Unless another node stands on the head, the follower posts the
 node's block in the head's place, which raises `Ledger-Lost`, and it is unready. It ends the alarm if a node comes back to the head. A node
 whose head is below all recent blocks is compared with the fleet's block at that height, and raises the alarm too if they differ.
 

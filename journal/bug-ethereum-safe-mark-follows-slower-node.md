@@ -10,6 +10,9 @@ marks, and a block gets no lower ones, cut to the fork point if it forks. So it 
 
 I first meant to pass on a fall in one node's own `safe`. But geth sets its safe block to the finalized one at every start, so such a fall is usually forgetting.
 
-**Cost.** If an OP Stack node takes back its safe head without a fork, the fleet keeps the higher mark.
+A tester then saw that one wrongly high answer would stay. So a mark that has risen is asked for twice, and `finalized` counts only up to the node's `safe`. A node that
+keeps saying that a block is finalized is believed.
+
+**Cost.** One more call whenever a mark rises. If an OP Stack node takes back its safe head without a fork, the fleet keeps the higher mark.
 
 **Test.** `FollowerFailoverIT.aNodeThatLearnsOfFinalityLaterLowersNoMark`.

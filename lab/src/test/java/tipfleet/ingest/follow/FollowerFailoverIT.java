@@ -13,10 +13,13 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -227,21 +230,53 @@ class FollowerFailoverIT {
     void whileTheNodeIsBackOnABranchThatWasLeftAnswersSaySoAndTheFollowerIsUnready() throws Exception {
         int port = FreePorts.findRange(1);
         URI monitor = URI.create("http://127.0.0.1:" + port);
-        follow(first.url(), "--port", Integer.toString(port));
+        Child follower = follow(first.url(), "--port", Integer.toString(port));
         anvil.mine(1, random);
         answers.awaitTip();
         JsonNode left = anvil.call("eth_getBlockByNumber", "latest", false);
         anvil.fork(1, 1, random);
         answers.awaitTip();
 
-        first.script = (method, params) ->
+        BiFunction<String, JsonNode, JsonNode> returned = (method, params) ->
                 params.path(0).stringValue("").equals("latest") ? left : anvil.answer(method, params);
+
+        first.script = returned;
         await().atMost(Child.PATIENCE).until(answers::ledgerLost);
         awaitHealth(monitor, 503);
 
         first.script = anvil::answer;
         await().atMost(Child.PATIENCE).until(() -> !answers.ledgerLost());
         awaitHealth(monitor, 200);
+
+        first.script = returned;
+        await().atMost(Child.PATIENCE).until(answers::ledgerLost);
+        follower.close();
+        follow(second.url());
+        await().atMost(Child.PATIENCE).until(() -> !answers.ledgerLost());
+    }
+
+    @Test
+    void aReturnToABlockThatSettledAsAbandonedRaisesTheAlarm() throws Exception {
+        follow(first.url());
+        anvil.mine(1, random);
+        answers.awaitTip();
+        JsonNode left = anvil.call("eth_getBlockByNumber", "latest", false);
+        Map<List<Object>, JsonNode> said = new ConcurrentHashMap<>();
+        second.script =
+                (method, params) -> said.computeIfAbsent(List.of(method, params), _ -> anvil.answer(method, params));
+        try (NodeClient recorder = new NodeClient(second.url(), 100)) {
+            new BranchReader(recorder, 31_337, ChainRules.ETHEREUM, new AnvilEdits(recorder))
+                    .read(ReplyFields.hash(left, "hash"));
+        }
+        anvil.fork(1, 20, random);
+        answers.awaitTip();
+
+        first.script = (method, params) ->
+                params.path(0).stringValue("").equals("latest") ? left : second.script.apply(method, params);
+
+        await().atMost(Child.PATIENCE).until(answers::ledgerLost);
+        first.script = anvil::answer;
+        await().atMost(Child.PATIENCE).until(() -> !answers.ledgerLost());
     }
 
     @Test

@@ -279,6 +279,23 @@ class FollowerIT {
     }
 
     @Test
+    void aForkInsideTheWindowIsFollowedAboveTheFinalizedBlockAndRaisesTheAlarmAtIt() throws Exception {
+        anvil = closeLater(new Anvil(folder, "--slots-in-an-epoch", "2"));
+        proxy.script = anvil::answerBetweenForks;
+        anvil.mine(10, random);
+        follow();
+        awaitTip();
+        anvil.fork(4, 4, random);
+        assertFleetCatchesUp();
+        String served = anvil.headHash();
+
+        anvil.fork(5, 6, random);
+
+        await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
+        assertThat(feed.ledger().head().hash()).hasToString(served);
+    }
+
+    @Test
     void aNodeWithoutTheDebugApiIsRefusedThoughItsBlocksAreEmpty() throws Exception {
         proxy.script = (method, params) -> {
             if (method.startsWith("debug_")) {

@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.protocol.chain.Placement;
@@ -17,6 +20,8 @@ import tipfleet.protocol.ledger.BlockHeader;
  * does a post of the head in place of itself. Safe for any thread.
  */
 final class DeadHeadAlarm {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
     /** The coordinators forget the alarm if they lose their disks, so it is raised again this often. */
     private static final long REPEAT_NANOS = SECONDS.toNanos(3);
 
@@ -26,18 +31,22 @@ final class DeadHeadAlarm {
     private record Report(BlockHeader head, Block ofOtherBranch, long atNanos) {}
 
     private final FeedClient feed;
+    private final AtomicBoolean mayBeInherited = new AtomicBoolean(true);
     private volatile @Nullable Report last;
 
     DeadHeadAlarm(FeedClient feed) {
         this.feed = feed;
     }
 
-    void raise(BlockHeader head, BlockSource ofOtherBranch) throws IOException, InterruptedException {
+    void raise(BlockHeader head, BlockHeader ofOtherBranch, BlockSource content)
+            throws IOException, InterruptedException {
         Report earlier = reportOn(head);
         if (earlier != null && System.nanoTime() - earlier.atNanos() < REPEAT_NANOS) {
             return;
         }
-        Block block = earlier == null ? ofOtherBranch.read() : earlier.ofOtherBranch();
+        Block block = earlier != null && earlier.ofOtherBranch().hash().equals(ofOtherBranch.hash())
+                ? earlier.ofOtherBranch()
+                : content.read();
         // Before the post, which may work though it seems to fail.
         last = new Report(head, block, System.nanoTime());
         try {
@@ -54,6 +63,20 @@ final class DeadHeadAlarm {
         if (reportOn(head) != null) {
             feed.publish(ofHead.read(), Placement.HEAD.onlyAfter(head.hash()));
             last = null;
+        }
+    }
+
+    /**
+     * Ends an alarm that an earlier process may have left. Nothing says whether there is one, so this is tried once. It
+     * fails at the first block, whose content no node can give again.
+     */
+    void endInherited(BlockHeader head, BlockSource ofHead) throws InterruptedException {
+        if (mayBeInherited.getAndSet(false)) {
+            try {
+                feed.publish(ofHead.read(), Placement.HEAD.onlyAfter(head.hash()));
+            } catch (NodeException | IOException e) {
+                LOG.debug("Cannot confirm the head {}", head, e);
+            }
         }
     }
 

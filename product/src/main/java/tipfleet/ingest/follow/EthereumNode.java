@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class EthereumNode implements FleetTree.Headers {
     record AccountAt(Address address, Hash block) {}
 
     private final NodeClient client;
+    private final Map<String, Long> confirmedMarks = new ConcurrentHashMap<>();
 
     EthereumNode(NodeClient client) {
         this.client = client;
@@ -97,7 +99,10 @@ final class EthereumNode implements FleetTree.Headers {
 
     /** The node's safe and finalized heights, as far as they concern a block of its chain at that height. */
     Finality marksAsOf(long height) throws InterruptedException {
-        Finality given = new Finality(marked("safe"), marked("finalized"));
+        // In this order, a finalized block above the safe one is no race, and one of the two is wrong.
+        Long finalized = marked("finalized");
+        Long safe = marked("safe");
+        Finality given = safe == null ? new Finality(null, finalized) : Marks.upTo(safe, new Finality(safe, finalized));
         return Marks.upTo(height, Marks.highest(given, Finality.NONE));
     }
 
@@ -140,16 +145,33 @@ final class EthereumNode implements FleetTree.Headers {
         return reply;
     }
 
-    /** Null if the node has no such mark, or cannot give it now. A block is worth publishing without it. */
+    /**
+     * Null if the node has no such mark, or cannot give it now. A block is worth publishing without it. The fleet never
+     * takes a mark back, so one that has risen counts only as far as a second answer agrees.
+     */
     private @Nullable Long marked(String tag) throws InterruptedException {
         try {
-            return client.blockIfAny(RpcCall.of("eth_getBlockByNumber", tag, false))
-                    .map(block -> CheckedHeader.of(block).height())
-                    .orElse(null);
+            Long height = askMark(tag);
+            if (height == null || height <= confirmedMarks.getOrDefault(tag, -1L)) {
+                return height;
+            }
+            Long again = askMark(tag);
+            if (again == null) {
+                return null;
+            }
+            long confirmed = Math.min(height, again);
+            confirmedMarks.put(tag, confirmed);
+            return confirmed;
         } catch (NodeException e) {
             LOG.warn("Cannot read the {} block, so that mark stays where it is: {}", tag, e.getMessage());
             return null;
         }
+    }
+
+    private @Nullable Long askMark(String tag) throws InterruptedException {
+        return client.blockIfAny(RpcCall.of("eth_getBlockByNumber", tag, false))
+                .map(block -> CheckedHeader.of(block).height())
+                .orElse(null);
     }
 
     private JsonNode block(Hash hash) throws InterruptedException {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import tipfleet.ingest.follow.ForkGuard.Stance;
 import tipfleet.protocol.chain.PostRules;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -86,12 +87,15 @@ final class FleetTree {
         return height >= lowest;
     }
 
-    /** Whether a node's chain has the fleet's head. */
-    boolean hasHead(BlockHeader nodeHead, Gap gap) {
-        return nodeHead.hash().equals(head.hash())
-                || (gap instanceof Missing(List<BlockHeader> next)
-                        && !next.isEmpty()
-                        && next.getFirst().parent().equals(head.hash()));
+    Stance stance(BlockHeader nodeHead, Gap gap) {
+        return switch (gap) {
+            case Missing(List<BlockHeader> next)
+            when next.isEmpty() -> nodeHead.hash().equals(head.hash()) ? Stance.HAS_HEAD : Stance.LAGS;
+            case Missing(List<BlockHeader> next) ->
+                next.getFirst().parent().equals(head.hash()) ? Stance.HAS_HEAD : Stance.ELSEWHERE;
+            case NodeFarBehind _ -> Stance.LAGS;
+            case Returned _, Unrelated _ -> Stance.ELSEWHERE;
+        };
     }
 
     /** The height of the newest block that the head's branch shares with a branch that begins with this block. */
@@ -112,7 +116,7 @@ final class FleetTree {
             return new Returned();
         }
         Gap gap = walkDown(highest + STRIDE, nodeHead, node);
-        if (gap instanceof Missing(List<BlockHeader> next) && !next.isEmpty() && !hasHead(nodeHead, gap)) {
+        if (gap instanceof Missing(List<BlockHeader> next) && stance(nodeHead, gap) == Stance.ELSEWHERE) {
             // A payment of the old branch may be in any block of the new one, so take as many as the tip can cross.
             long top = Math.min(nodeHead.height(), next.getFirst().height() + WHOLE_BRANCH - 1);
             return top == next.getLast().height() ? gap : walkDown(top, nodeHead, node);

@@ -13,6 +13,7 @@ import tipfleet.ingest.follow.FleetTree.NodeFarBehind;
 import tipfleet.ingest.follow.FleetTree.Returned;
 import tipfleet.ingest.follow.FleetTree.Unrelated;
 import tipfleet.ingest.follow.FollowerStatus.NodeStatus;
+import tipfleet.ingest.follow.ForkGuard.Sighting;
 import tipfleet.ingest.follow.ForkGuard.Witness;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.RefusedException;
@@ -125,15 +126,15 @@ final class FollowLoop implements Runnable {
         status.heights(now.head().height(), head.height());
         blocks.restoreFromNode(ledger);
         FleetTree tree = new FleetTree(head, ledger.blocks());
-        Gap gap = tree.gapTo(now.head(), node);
-        witness.saw(head, now.head(), tree.hasHead(now.head(), gap), System.nanoTime());
-        if (now.head().hash().equals(head.hash())) {
-            fleet.alarm().end(head, () -> blocks.asPosted(head, ledger));
-        }
+        Gap gap = gapTo(now.head(), tree);
+        witness.saw(new Sighting(
+                head, now.head(), tree.stance(now.head(), gap), tree.blockIntervalSeconds(), System.nanoTime()));
         return switch (gap) {
+            case Missing(List<BlockHeader> next)
+            when next.isEmpty() -> idle(now.head(), head, () -> blocks.asPosted(head, ledger));
             case Missing(List<BlockHeader> next) -> close(next, tree, now.head(), ledger, blocks);
             case Returned() -> returned(now.head(), tree, ledger, blocks);
-            case NodeFarBehind() -> throw farBehind(now.head(), tree, blocks);
+            case NodeFarBehind() -> throw new NodeException(client + " is far behind the fleet's head " + head);
             case Unrelated(BlockHeader lowest) -> throw unrelated(lowest, tree, blocks);
         };
     }
@@ -150,20 +151,42 @@ final class FollowLoop implements Runnable {
         return copier;
     }
 
+    /** A node below the recent blocks may be catching up, or may be on another branch or chain. */
+    private Gap gapTo(BlockHeader nodeHead, FleetTree tree) throws InterruptedException {
+        boolean differs = !tree.covers(nodeHead.height())
+                && fleet.chain()
+                        .blockAt(nodeHead.height())
+                        .filter(ours -> !ours.hash().equals(nodeHead.hash()))
+                        .isPresent();
+        return differs ? new Unrelated(nodeHead) : tree.gapTo(nodeHead, node);
+    }
+
+    private Round idle(BlockHeader nodeHead, BlockHeader head, BlockSource ofHead)
+            throws IOException, InterruptedException {
+        overdue = null;
+        if (witness.anotherCallsHeadDead()) {
+            status.elsewhere(client + " is stuck at " + nodeHead + ", on a branch that the ledger has left");
+            return Round.ELSEWHERE;
+        }
+        if (nodeHead.hash().equals(head.hash())) {
+            fleet.alarm().end(head, ofHead);
+            if (witness.headRests()) {
+                fleet.alarm().endInherited(head, ofHead);
+            }
+        }
+        return Round.IDLE;
+    }
+
     private Round close(
             List<BlockHeader> gap, FleetTree tree, BlockHeader nodeHead, LedgerView ledger, ChainCopier blocks)
             throws IOException, InterruptedException {
-        if (gap.isEmpty()) {
-            overdue = null;
-            return Round.IDLE;
-        }
         witness.has(gap.getFirst().parent());
         gap.forEach(block -> witness.has(block.hash()));
         boolean forks = !gap.getFirst().parent().equals(tree.head().hash());
         if (forks && tree.forkHeight(gap.getFirst()) < ledger.finalHeight()) {
             throw forkedTooDeep(gap.getFirst(), tree, blocks);
         }
-        if (forks && !witness.mayReplaceHead(tree.blockIntervalSeconds())) {
+        if (forks && !witness.mayReplaceHead()) {
             status.elsewhere(client + " is on another branch than the fleet's head " + tree.head()
                     + "; waiting to see which of them the ledger has left");
             return Round.ELSEWHERE;
@@ -187,23 +210,10 @@ final class FollowLoop implements Runnable {
             throws IOException, InterruptedException {
         status.elsewhere(client + " is at " + nodeHead + ", on a branch that the fleet has left; the fleet can return"
                 + " to it only with its next new block");
-        if (witness.headIsDead(tree.blockIntervalSeconds())) {
-            fleet.alarm().raise(tree.head(), () -> blocks.asPosted(nodeHead, ledger));
+        if (witness.callsHeadDead()) {
+            fleet.alarm().raise(tree.head(), nodeHead, () -> blocks.asPosted(nodeHead, ledger));
         }
         return Round.ELSEWHERE;
-    }
-
-    /** A node below the recent blocks may be catching up, or may be on another branch or chain. */
-    private NodeException farBehind(BlockHeader nodeHead, FleetTree tree, ChainCopier blocks)
-            throws IOException, InterruptedException {
-        if (!tree.covers(nodeHead.height())
-                && fleet.chain()
-                        .blockAt(nodeHead.height())
-                        .filter(ours -> !ours.hash().equals(nodeHead.hash()))
-                        .isPresent()) {
-            return unrelated(nodeHead, tree, blocks);
-        }
-        return new NodeException(client + " is far behind the fleet's head " + tree.head());
     }
 
     /** The node has none of the fleet's recent blocks. It is on another chain, or has forked below them. */
@@ -226,8 +236,8 @@ final class FollowLoop implements Runnable {
 
     private NodeException forkedTooDeep(BlockHeader lowest, FleetTree tree, ChainCopier blocks)
             throws IOException, InterruptedException {
-        if (witness.headIsDead(tree.blockIntervalSeconds())) {
-            fleet.alarm().raise(tree.head(), () -> blocks.read(lowest));
+        if (witness.callsHeadDead()) {
+            fleet.alarm().raise(tree.head(), lowest, () -> blocks.read(lowest));
         }
         return new NodeException(client + " has forked below the fleet's final height or first block, so the fleet"
                 + " serves a dead branch (see \"A fork deeper than the window\" in docs/operations.md)");

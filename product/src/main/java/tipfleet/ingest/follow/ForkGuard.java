@@ -1,5 +1,6 @@
 package tipfleet.ingest.follow;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -23,14 +24,33 @@ import tipfleet.protocol.ledger.Hash;
  *
  * From A, 5a looks like a fork, and posting it would undo the real one. Had A been at 6b and left it, 5a would be the
  * news. But A never had 6b, so it must show that B is the stuck one: 6b stands still while A's branch outgrows it. Only
- * if nobody is known to have had 6b, as after a restart, is it enough that 6b stands still.
+ * if every node has been off 6b's branch since the follower started is it enough that 6b stands still.
  */
 final class ForkGuard {
     private static final int STILL_INTERVALS = 3;
     private static final int REMEMBERED = 256;
 
+    /** A fork seldom abandons more, so a branch that is lower still is more likely a stuck node's. */
+    private static final int USUAL_STEP_DOWN = 6;
+
     /** How long a node's word counts. A node that is well repeats it at every poll. */
     private static final long LATELY_NANOS = SECONDS.toNanos(2);
+
+    /** One URL may lead to several nodes, so a branch that is no higher must be all that it shows for a while. */
+    private static final long STEADY_NANOS = SECONDS.toNanos(1);
+
+    private static final long STEADY_FAR_BELOW_NANOS = SECONDS.toNanos(5);
+
+    /** Where a node's chain is, as seen from the fleet's head. */
+    enum Stance {
+        HAS_HEAD,
+        LAGS,
+        ELSEWHERE
+    }
+
+    /** What one round found. */
+    record Sighting(
+            BlockHeader fleetHead, BlockHeader nodeHead, Stance stance, long blockIntervalSeconds, long atNanos) {}
 
     private final List<Witness> witnesses = new ArrayList<>();
 
@@ -39,35 +59,37 @@ final class ForkGuard {
         return witnesses.getLast();
     }
 
-    /** What one node has said. */
+    /** What one node has said. Its answers are as of the last {@link #saw}. */
     final class Witness {
         private final SequencedSet<Hash> had = new LinkedHashSet<>();
-        private @Nullable BlockHeader nodeHead;
-        private @Nullable BlockHeader fleetHead;
+        private @Nullable Sighting last;
         private long fleetHeadSinceNanos;
+        private long stanceSinceNanos;
         private boolean sawFleetHeadArrive;
         private boolean movedSinceFleetHead;
-        private boolean onFleetHead;
-        private long heardNanos;
+        private @Nullable BlockHeader calledDead;
 
         private Witness() {}
 
-        /** @param hasFleetHead whether the node's chain has the fleet's head now */
-        void saw(BlockHeader fleet, BlockHeader node, boolean hasFleetHead, long nowNanos) {
+        void saw(Sighting now) {
             synchronized (ForkGuard.this) {
-                if (!fleet.equals(fleetHead)) {
-                    sawFleetHeadArrive = fleetHead != null;
+                Sighting before = last;
+                if (before == null || !now.fleetHead().equals(before.fleetHead())) {
+                    sawFleetHeadArrive = before != null;
                     movedSinceFleetHead = false;
-                    fleetHeadSinceNanos = nowNanos;
+                    fleetHeadSinceNanos = now.atNanos();
+                    stanceSinceNanos = now.atNanos();
+                } else if (now.stance() != before.stance()) {
+                    stanceSinceNanos = now.atNanos();
                 }
-                movedSinceFleetHead |= nodeHead != null && !node.equals(nodeHead);
-                fleetHead = fleet;
-                nodeHead = node;
-                onFleetHead = hasFleetHead;
-                heardNanos = nowNanos;
-                has(node.hash());
-                if (hasFleetHead) {
-                    has(fleet.hash());
+                movedSinceFleetHead |= before != null && !now.nodeHead().equals(before.nodeHead());
+                last = now;
+                has(now.nodeHead().hash());
+                if (now.stance() == Stance.HAS_HEAD) {
+                    has(now.fleetHead().hash());
+                }
+                if (now.stance() != Stance.ELSEWHERE) {
+                    calledDead = null;
                 }
             }
         }
@@ -82,44 +104,74 @@ final class ForkGuard {
             }
         }
 
-        /** As of the last {@link #saw}. */
-        boolean mayReplaceHead(long blockIntervalSeconds) {
+        boolean mayReplaceHead() {
             synchronized (ForkGuard.this) {
-                if (fleetHead == null || nodeHead == null) {
-                    return false;
+                Sighting now = requireNonNull(last);
+                boolean farBelow = now.nodeHead().height() < now.fleetHead().height() - USUAL_STEP_DOWN;
+                if (had.contains(now.fleetHead().hash())) {
+                    boolean steady =
+                            now.atNanos() - stanceSinceNanos >= (farBelow ? STEADY_FAR_BELOW_NANOS : STEADY_NANOS);
+                    return isHigher(now) || (steady && !anotherStandsOnHead(now));
                 }
-                Hash head = fleetHead.hash();
-                boolean higher = nodeHead.height() > fleetHead.height();
-                if (had.contains(head)) {
-                    return higher || !anotherStandsOnHead();
-                } else if (heardNanos - fleetHeadSinceNanos < SECONDS.toNanos(STILL_INTERVALS * blockIntervalSeconds)) {
-                    return false;
-                } else if (sawFleetHeadArrive || others().anyMatch(other -> other.had.contains(head))) {
-                    return higher && movedSinceFleetHead;
-                }
-                return higher || others().allMatch(other -> other.nodeHead != null);
+                boolean undisputed = !sawFleetHeadArrive
+                        && others().allMatch(other -> other.isElsewhere(now.fleetHead()))
+                        && (!farBelow || movedSinceFleetHead);
+                return headIsStill(now) && (undisputed || (isHigher(now) && movedSinceFleetHead));
             }
         }
 
-        /** Whether the ledger has left the fleet's head, with no node to say otherwise. */
-        boolean headIsDead(long blockIntervalSeconds) {
+        /** For a branch that cannot be followed. A node that stays on the head counts until the branch outgrows it. */
+        boolean callsHeadDead() {
             synchronized (ForkGuard.this) {
-                return mayReplaceHead(blockIntervalSeconds) && !anotherStandsOnHead();
+                Sighting now = requireNonNull(last);
+                boolean dead = mayReplaceHead() && (!anotherStandsOnHead(now) || (isHigher(now) && headIsStill(now)));
+                calledDead = dead ? now.fleetHead() : null;
+                return dead;
             }
         }
 
-        private boolean anotherStandsOnHead() {
-            return others().anyMatch(
-                            other -> other.standsOn(fleetHead) && heardNanos - other.heardNanos < LATELY_NANOS);
+        /** That node's word stands while it is away. */
+        boolean anotherCallsHeadDead() {
+            synchronized (ForkGuard.this) {
+                BlockHeader head = requireNonNull(last).fleetHead();
+                return others().anyMatch(other -> head.equals(other.calledDead));
+            }
         }
 
-        /** Its own loop may have just published that block, and not yet have seen it as the fleet's head. */
-        private boolean standsOn(@Nullable BlockHeader block) {
-            return block != null && (block.equals(nodeHead) || (onFleetHead && block.equals(fleetHead)));
+        /** Whether the head stands still, and no node is on another branch. */
+        boolean headRests() {
+            synchronized (ForkGuard.this) {
+                Sighting now = requireNonNull(last);
+                return headIsStill(now) && witnesses.stream().noneMatch(any -> any.isElsewhere(now.fleetHead()));
+            }
+        }
+
+        private boolean headIsStill(Sighting now) {
+            return now.atNanos() - fleetHeadSinceNanos >= SECONDS.toNanos(STILL_INTERVALS * now.blockIntervalSeconds());
+        }
+
+        private boolean isElsewhere(BlockHeader head) {
+            return last != null && last.fleetHead().equals(head) && last.stance() == Stance.ELSEWHERE;
+        }
+
+        private boolean anotherStandsOnHead(Sighting now) {
+            return others().map(other -> other.last)
+                    .anyMatch(theirs -> theirs != null
+                            && now.atNanos() - theirs.atNanos() < LATELY_NANOS
+                            && standsOn(theirs, now.fleetHead()));
         }
 
         private Stream<Witness> others() {
             return witnesses.stream().filter(other -> other != this);
         }
+    }
+
+    private static boolean isHigher(Sighting now) {
+        return now.nodeHead().height() > now.fleetHead().height();
+    }
+
+    /** The node's own loop may have just published that block, and not yet have seen it as the fleet's head. */
+    private static boolean standsOn(Sighting node, BlockHeader block) {
+        return block.equals(node.nodeHead()) || (node.stance() == Stance.HAS_HEAD && block.equals(node.fleetHead()));
     }
 }

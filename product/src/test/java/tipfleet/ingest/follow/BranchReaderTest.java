@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,23 @@ class BranchReaderTest {
         };
 
         assertThat(new EthereumNode(client).marksAsOf(9)).isEqualTo(new Finality(9L, 7L));
+    }
+
+    @Test
+    void aMarkThatIsTooHighInOneAnswerIsNotPassedOn() throws Exception {
+        seal();
+        Set<JsonNode> asked = ConcurrentHashMap.newKeySet();
+        server.script = (method, params) -> asked.add(params.get(0)) ? block : uncle;
+
+        assertThat(new EthereumNode(client).marksAsOf(9)).isEqualTo(new Finality(7L, 7L));
+    }
+
+    @Test
+    void aFinalizedBlockAboveTheSafeOneIsNotPassedOn() throws Exception {
+        seal();
+        server.script = (method, params) -> params.get(0).stringValue().equals("safe") ? uncle : block;
+
+        assertThat(new EthereumNode(client).marksAsOf(9)).isEqualTo(new Finality(7L, 7L));
     }
 
     @Test

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tipfleet.ingest.follow.ForkGuard.Sighting;
+import tipfleet.ingest.follow.ForkGuard.Stance;
 import tipfleet.ingest.follow.ForkGuard.Witness;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
@@ -19,10 +21,31 @@ class ForkGuardTest {
     private final Witness node = guard.add();
 
     @Test
-    void aHeadThatTheNodeHadMayBeReplacedAtOnceHoweverLowItsNewBranchIs() {
+    void aHeadThatTheNodeHadFallsAtOnceToAHigherBranchAndSoonToAnyOther() {
         standsOn(node, HEAD, 0);
 
-        assertThat(mayReplaceWith(block('a', 3), 0)).isTrue();
+        assertThat(mayReplaceWith(block('a', 17), 10)).isTrue();
+        assertThat(mayReplaceWith(block('a', 16), 10)).isFalse();
+        assertThat(mayReplaceWith(block('a', 10), 11)).isTrue();
+        assertThat(mayReplaceWith(block('a', 3), 14)).isFalse();
+        assertThat(mayReplaceWith(block('a', 3), 15)).isTrue();
+    }
+
+    @Test
+    void aStuckNodeBehindTheSameUrlAsAHealthyOneReplacesNothing() {
+        for (int second = 0; second < 100; second += 2) {
+            standsOn(node, HEAD, second);
+
+            assertThat(mayReplaceWith(block('a', 11), second + 1)).isFalse();
+        }
+    }
+
+    @Test
+    void afterARestartABranchThatIsFarLowerMustAlsoGrow() {
+        mayReplaceWith(block('a', 5), 0);
+
+        assertThat(mayReplaceWith(block('a', 5), 100)).isFalse();
+        assertThat(mayReplaceWith(block('a', 6), 100)).isTrue();
     }
 
     @Test
@@ -59,26 +82,43 @@ class ForkGuardTest {
     }
 
     @Test
-    void aLowerBranchWaitsForANodeThatHasNotAnsweredSinceTheStart() {
-        Witness silent = guard.add();
+    void afterARestartAStuckNodeWaitsForOneThatIsSilentOrLagsOnTheHeadsBranch() {
+        Witness other = guard.add();
         mayReplaceWith(block('a', 11), 0);
         assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
 
-        silent.saw(HEAD, SHARED, false, SECONDS.toNanos(100));
+        sees(other, block('b', 15), Stance.LAGS, 100);
+        assertThat(mayReplaceWith(block('a', 11), 100)).isFalse();
 
+        sees(other, block('a', 11), Stance.ELSEWHERE, 100);
         assertThat(mayReplaceWith(block('a', 11), 100)).isTrue();
     }
 
     @Test
     void aNodeThatLeavesTheHeadForNoHigherBranchWaitsWhileAnotherStandsOnIt() {
         standsOn(node, HEAD, 0);
+        mayReplaceWith(block('a', 16), 9);
         standsOn(guard.add(), HEAD, 10);
 
         assertThat(mayReplaceWith(block('a', 16), 11)).isFalse();
         assertThat(mayReplaceWith(block('a', 17), 11)).isTrue();
-        assertThat(node.headIsDead(INTERVAL)).isFalse();
+        assertThat(node.callsHeadDead()).isFalse();
         assertThat(mayReplaceWith(block('a', 16), 12)).isTrue();
-        assertThat(node.headIsDead(INTERVAL)).isTrue();
+        assertThat(node.callsHeadDead()).isTrue();
+    }
+
+    @Test
+    void aNodeThatIsStuckOnTheHeadDoesNotHideABranchThatOutgrowsIt() {
+        Witness stuck = guard.add();
+        standsOn(node, HEAD, 0);
+        standsOn(stuck, HEAD, 36);
+
+        mayReplaceWith(block('a', 17), 36);
+        assertThat(node.callsHeadDead()).isTrue();
+        assertThat(stuck.anotherCallsHeadDead()).isTrue();
+
+        standsOn(node, HEAD, 37);
+        assertThat(stuck.anotherCallsHeadDead()).isFalse();
     }
 
     /** It sees just what it would if the ledger had forked to that block while it was down. */
@@ -90,12 +130,16 @@ class ForkGuardTest {
     }
 
     private boolean mayReplaceWith(BlockHeader nodeHead, long seconds) {
-        node.saw(HEAD, nodeHead, false, SECONDS.toNanos(seconds));
-        return node.mayReplaceHead(INTERVAL);
+        sees(node, nodeHead, Stance.ELSEWHERE, seconds);
+        return node.mayReplaceHead();
+    }
+
+    private static void sees(Witness witness, BlockHeader nodeHead, Stance stance, long seconds) {
+        witness.saw(new Sighting(HEAD, nodeHead, stance, INTERVAL, SECONDS.toNanos(seconds)));
     }
 
     private static void standsOn(Witness witness, BlockHeader head, long seconds) {
-        witness.saw(head, head, true, SECONDS.toNanos(seconds));
+        witness.saw(new Sighting(head, head, Stance.HAS_HEAD, INTERVAL, SECONDS.toNanos(seconds)));
     }
 
     private static BlockHeader block(char branch, int height) {

@@ -1,0 +1,11 @@
+# After a follower's restart, a false `Ledger-Lost` stayed until the next block
+
+Found by a model that tested the clients.
+
+**Cause.** The follower ended only an alarm that the same process had raised.
+
+**Fix.** Once in each process, when the head has stood still for three intervals and no node is on another branch, it posts the head in its own place. On a ledger that moves, a new block has ended the alarm before that.
+
+**Cost.** At most one more post for each start.
+
+**Test.** `FollowerFailoverIT.whileTheNodeIsBackOnABranchThatWasLeftAnswersSaySoAndTheFollowerIsUnready`.
