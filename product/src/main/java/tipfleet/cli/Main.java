@@ -47,6 +47,7 @@ public final class Main {
             FollowCommand.class,
             PublishCommand.class,
             DrainCommand.class,
+            BackupCommand.class,
             RestoreCommand.class,
             MembersCommand.class);
 

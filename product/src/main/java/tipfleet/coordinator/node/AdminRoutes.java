@@ -30,7 +30,6 @@ import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
 import tipfleet.runtime.net.ApiServer;
-import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveAwayException;
 
 /** The admin API. A follower passes on to the leader what only that node knows or can do. */
@@ -53,17 +52,14 @@ final class AdminRoutes {
     private final ArchivedMoves archivedMoves;
     private final FleetReporter reporter;
     private final ApiClient api;
-    private final Archive archive;
 
     AdminRoutes(
             CoordinatorHost host,
             MoveRegister moves,
             ArchivedMoves archivedMoves,
             FleetReporter reporter,
-            ApiClient api,
-            Archive archive) {
+            ApiClient api) {
         this.archivedMoves = archivedMoves;
-        this.archive = archive;
         this.host = host;
         this.member = host.member();
         this.moves = moves;
@@ -161,8 +157,11 @@ final class AdminRoutes {
     private void restore(ApiCall call) throws IOException {
         LOG.warn("an operator has asked for a restore from the archive");
         if (member.status().role() == MemberStatus.Role.BLANK) {
-            CopiedArchive.trimToNewestRecord(archive);
-            archivedMoves.forgetUnknown();
+            try {
+                archivedMoves.forgetUnknown();
+            } catch (ArchiveAwayException e) {
+                throw new ApiException(503, "archive_away", "cannot restore from the archive: " + e.getMessage());
+            }
         }
         member.restore();
         call.respondJson(200, Map.of());

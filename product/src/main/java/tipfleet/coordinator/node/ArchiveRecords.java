@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,6 +21,7 @@ import tipfleet.coordinator.raft.Generation;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.coordinator.raft.RecoveryArchive;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.ledger.Bytes;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -51,6 +53,22 @@ public final class ArchiveRecords implements RecoveryArchive {
     private final LogPager pager;
     private final AtomicLong writes = new AtomicLong();
     private final AtomicBoolean collecting = new AtomicBoolean();
+
+    /** A record with its object. */
+    record Stored(String key, Bytes content, Checkpoint record) {
+        Chain chain() {
+            return chainOf(record);
+        }
+    }
+
+    /** The archive answered, and its newest record cannot be used. */
+    static final class DamagedRecordException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DamagedRecordException(String key) {
+            super("the newest record, " + key + ", is damaged, or a later release wrote it");
+        }
+    }
 
     /** A check that may block, and throws if it fails. */
     interface Precondition {
@@ -92,10 +110,37 @@ public final class ArchiveRecords implements RecoveryArchive {
         return call(() -> new Listing(highestRival(ownClaim), newestRecordAfter(have)));
     }
 
+    @Override
+    public CompletableFuture<Optional<String>> admit(Checkpoint seed, Founder founder) {
+        return call(() -> CopiedArchive.fit(archive, chainOf(seed), founder));
+    }
+
     /** The chain in the archive's newest record, if it has one. */
     public static @Nullable Chain newestChain(ObjectStore archive) throws IOException {
-        Checkpoint record = new ArchiveRecords(archive, Runnable::run).newestRecordAfter(LogPosition.START);
-        return record == null ? null : StateEncoding.snapshot(record.state()).chain();
+        Stored newest = newestStored(archive, LogPosition.START);
+        return newest == null ? null : newest.chain();
+    }
+
+    /** An older record is no substitute for a damaged one, since a later tip may have been served. */
+    static @Nullable Stored newestStored(ObjectStore archive, LogPosition after) throws IOException {
+        List<StoredObject> newest = archive.list(ArchiveKeys.RECORDS, null, 1, TIMEOUT);
+        if (newest.isEmpty() || !position(newest.getFirst().key()).isAfter(after)) {
+            return null;
+        }
+        String key = newest.getFirst().key();
+        byte[] content = archive.get(key, TIMEOUT).orElse(new byte[0]);
+        List<byte[]> frames = ChecksummedFrames.scan(content).payloads();
+        Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
+                ? CODEC.decode(frames.getLast())
+                : null;
+        if (record == null || !key(record.position()).equals(key)) {
+            throw new DamagedRecordException(key);
+        }
+        return new Stored(key, Bytes.wrap(content), record);
+    }
+
+    private static Chain chainOf(Checkpoint record) {
+        return StateEncoding.snapshot(record.state()).chain();
     }
 
     /** A generation that has been outbid writes no pages, since its successor may have other entries. */
@@ -122,22 +167,9 @@ public final class ArchiveRecords implements RecoveryArchive {
                 .orElse(0);
     }
 
-    /** An older record is no substitute for a damaged one, since a later tip may have been served. */
     private @Nullable Checkpoint newestRecordAfter(LogPosition have) throws IOException {
-        List<StoredObject> newest = archive.list(ArchiveKeys.RECORDS, null, 1, TIMEOUT);
-        if (newest.isEmpty() || !position(newest.getFirst().key()).isAfter(have)) {
-            return null;
-        }
-        String key = newest.getFirst().key();
-        List<byte[]> frames = ChecksummedFrames.scan(archive.get(key, TIMEOUT).orElse(new byte[0]))
-                .payloads();
-        Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
-                ? CODEC.decode(frames.getLast())
-                : null;
-        if (record == null || !key(record.position()).equals(key)) {
-            throw new IOException("the newest record, " + key + ", is damaged, or a later release wrote it");
-        }
-        return record;
+        Stored newest = newestStored(archive, have);
+        return newest == null ? null : newest.record();
     }
 
     private void collect() {

@@ -8,9 +8,9 @@ import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.control.Move;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
-import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 
 /**
@@ -22,12 +22,12 @@ final class ArchivedMoves implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY = Duration.ofSeconds(1);
 
-    private final ObjectStore archive;
+    private final Archive archive;
     private final MoveRegister register;
     private final Semaphore news = new Semaphore(1);
     private final Thread uploader = Thread.ofVirtual().name("moves").unstarted(this::keepUploading);
 
-    ArchivedMoves(ObjectStore archive, MoveRegister register) {
+    ArchivedMoves(Archive archive, MoveRegister register) {
         this.archive = archive;
         this.register = register;
     }
@@ -59,9 +59,11 @@ final class ArchivedMoves implements AutoCloseable {
     void forgetUnknown() throws ArchiveAwayException {
         List<String> known =
                 register.book().moves().stream().map(ArchivedMoves::key).toList();
-        for (StoredObject object : archive.listAll(ArchiveKeys.MOVES, TIMEOUT)) {
+        // An empty node may not have learnt its fleet's id yet.
+        Archive marked = archive.marker(TIMEOUT).map(archive::of).orElse(archive);
+        for (StoredObject object : marked.listAll(ArchiveKeys.MOVES, TIMEOUT)) {
             if (!known.contains(object.key())) {
-                archive.delete(object.key(), TIMEOUT);
+                marked.delete(object.key(), TIMEOUT);
             }
         }
     }

@@ -109,7 +109,7 @@ public final class CoordinatorNode implements AutoCloseable {
         PrometheusRegistry metrics = CoordinatorMetrics.register(reporter, member, counters, host.leases());
         Metrics.diskFree(metrics, data);
         ApiServer admin = resources.add(ApiServer.bind(network, settings.port()));
-        new AdminRoutes(host, moves, archivedMoves, reporter, api, archive)
+        new AdminRoutes(host, moves, archivedMoves, reporter, api)
                 .addTo(admin.monitoring(() -> member.leader().isPresent(), metrics));
         StatusPage.addTo(admin);
 

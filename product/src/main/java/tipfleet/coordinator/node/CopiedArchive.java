@@ -3,17 +3,20 @@ package tipfleet.coordinator.node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.protocol.chain.Chain;
-import tipfleet.runtime.net.ApiException;
-import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
+import tipfleet.storage.history.LogGapException;
 
 /**
- * Readies an archive for a restore. A copy of a live one is no snapshot: it may have catalogs that were published after its newest
- * record. They name blocks that the copy may lack, and that the ledger may now replace, and they would hide every new catalog.
+ * Fits an archive's history to the chain that a generation is about to begin with. A copy of a live archive is no snapshot, and
+ * records may have stopped while sealing went on, so catalogs may be later than that chain. They name blocks that the ledger may now
+ * replace, and they would hide every new catalog. They also prove that later tips were served, so only a restore deletes them.
  */
 final class CopiedArchive {
     private static final Logger LOG = LoggerFactory.getLogger(CopiedArchive.class);
@@ -21,37 +24,35 @@ final class CopiedArchive {
 
     private CopiedArchive() {}
 
-    /** Deletes those catalogs. If none would be left that joins up with the record, it changes nothing, and says so. */
-    static void trimToNewestRecord(Archive archive) {
-        try {
-            // An empty node may not have learnt its fleet's id yet.
-            trim(archive.marker(TIMEOUT).map(archive::of).orElse(archive));
-        } catch (IOException e) {
-            throw new ApiException(503, "archive_away", "cannot restore from the archive: " + e.getMessage());
-        }
-    }
-
-    private static void trim(ObjectStore archive) throws IOException {
-        // In this order, a catalog that a live fleet publishes meanwhile is never taken for one of them.
+    /** Says why no generation may begin with that chain, if none may. It then changes nothing. */
+    static Optional<String> fit(ObjectStore archive, Chain seed, Founder founder) throws IOException {
         List<ArchivedCatalogs.Listed> catalogs = new ArchivedCatalogs(archive).list();
-        Chain chain = ArchiveRecords.newestChain(archive);
-        if (chain == null || catalogs.isEmpty() || catalogs.getFirst().settledCount() <= chain.settledCount()) {
-            return;
-        }
         List<ArchivedCatalogs.Listed> later = catalogs.stream()
-                .takeWhile(catalog -> catalog.settledCount() > chain.settledCount())
+                .takeWhile(catalog -> catalog.settledCount() > seed.settledCount())
                 .toList();
+        if (!founder.restoring()) {
+            return later.stream()
+                    .findFirst()
+                    .map(_ ->
+                            "the archive has sealed later blocks than any node or replica that answered knows of. Start the"
+                                    + " replicas, or give those blocks up with `tipfleet restore`");
+        }
         long sealed =
                 later.size() == catalogs.size() ? 0 : catalogs.get(later.size()).settledCount();
-        if (sealed < chain.settledCount() - chain.recentSettled().size()) {
-            throw new ApiException(
-                    409,
-                    "archive_torn",
-                    "this copy of the archive has no catalog from the time of its newest record; copy it again as the manual says");
+        try {
+            if (!founder.heardReplica()) {
+                // The later catalogs are about to go, so their runs do not count.
+                new ArchivedLog(archive, seed).requirePagesFrom(sealed);
+            }
+        } catch (LogGapException e) {
+            return Optional.of(
+                    e.getMessage() + ", so no replica could start from it. Start a replica that has its folder, or"
+                            + " copy the archive again as the manual says");
         }
         for (ArchivedCatalogs.Listed catalog : later) {
-            LOG.warn("deleting {}, which is later than the archive's newest record", catalog.key());
+            LOG.warn("deleting {}, which is later than the tip that is restored", catalog.key());
             archive.delete(catalog.key(), TIMEOUT);
         }
+        return Optional.empty();
     }
 }

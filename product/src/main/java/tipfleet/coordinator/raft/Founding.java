@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.PeerMessage.Claim;
 import tipfleet.coordinator.raft.PeerMessage.Seed;
 import tipfleet.coordinator.raft.PeerMessage.Stopped;
+import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
 import tipfleet.protocol.Terms;
 
@@ -25,7 +26,7 @@ import tipfleet.protocol.Terms;
  *       that most members ignore must not get there. The other members and the replicas get two seconds to send their states.
  *   <li>Then the founder lists the archive. Any earlier would be too early: the old generation could record and serve
  *       another tip before it stopped, and the members that knew it could then go back to old disks.
- *   <li>The newest state of all is the <em>seed</em>.
+ *   <li>The newest state of all is the <em>seed</em>. It is used once the archive's sealed history has been found to fit it.
  * </ol>
  *
  * <p>Without the archive, every member must answer, and then answer again with the same nonce. Otherwise C could
@@ -78,6 +79,7 @@ final class Founding {
     private boolean archiveBusy;
     private long archiveRetryAtNanos;
     private @Nullable Listing listing;
+    private @Nullable Progress admission;
     private @Nullable String archiveTrouble;
     private long troubledSinceNanos;
     private long aloneWithoutArchiveSinceNanos;
@@ -158,7 +160,7 @@ final class Founding {
         String silent = String.join(", ", silentMembers());
         if (majorityAtNanos.isEmpty()) {
             return "no answer from " + silent;
-        } else if (listing != null) {
+        } else if (listing != null && !archiveBusy && archiveTrouble == null) {
             return "the first start after an upgrade needs every coordinator node; start " + silent;
         } else if (!archiveBusy && archiveTrouble == null) {
             return "gathering what the other nodes and the replicas know";
@@ -185,7 +187,24 @@ final class Founding {
         }
         // No record covers what release 0.4.0 served, so only all the logs together are sure to.
         boolean upgrading = newest.position().predatesGenerations();
-        return upgrading && !silentMembers().isEmpty() ? new Pending() : seed();
+        return upgrading && !silentMembers().isEmpty() ? new Pending() : admitted(restoring, now);
+    }
+
+    /** The archive may be cut down to the seed, so what arrives after it has been asked does not count. */
+    private Progress admitted(boolean restoring, long now) {
+        if (admission == null && !archiveBusy && now >= archiveRetryAtNanos) {
+            archiveBusy = true;
+            Seeded seeded = seed();
+            ArchiveCall.then(
+                    member.host().archive().admit(seeded.seed(), new Founder(restoring, newestChain != null)),
+                    member.host().logThread(),
+                    objection -> {
+                        admission = objection.<Progress>map(Abandoned::new).orElse(seeded);
+                        archiveReplied(null);
+                    },
+                    this::archiveFailed);
+        }
+        return admission == null ? new Pending() : admission;
     }
 
     private boolean mayGoOnWithoutArchive(long now) {

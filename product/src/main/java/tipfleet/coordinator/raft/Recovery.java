@@ -82,11 +82,10 @@ final class Recovery {
 
     /** What keeps this member from running, in words for the operator. */
     String obstacle() {
-        if (founding != null) {
-            return "it is founding generation " + founding.generation().number() + ": " + founding.obstacle();
-        }
-        return timer.obstacle(heard(), maySeed())
-                .orElse(lastFailure == null ? "it is about to found a new generation" : lastFailure);
+        String present = founding == null
+                ? timer.obstacle(heard(), maySeed()).orElse("it is about to found a new generation")
+                : "it is founding generation " + founding.generation().number() + ": " + founding.obstacle();
+        return lastFailure == null ? present : present + ". Before that, " + lastFailure;
     }
 
     /** It outlasts the founding, so that the peers go on finding out which of them should found. */

@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,14 @@ public interface RecoveryArchive {
      */
     record Listing(int highestRival, @Nullable Checkpoint record) {}
 
+    /**
+     * What a founder knows beside its seed.
+     *
+     * @param restoring an operator has asked for a restore
+     * @param heardReplica a replica with a folder has answered
+     */
+    record Founder(boolean restoring, boolean heardReplica) {}
+
     CompletableFuture<?> writeClaim(Generation claim);
 
     /**
@@ -23,4 +32,7 @@ public interface RecoveryArchive {
 
     /** Sees every write that finished before this call. */
     CompletableFuture<Listing> list(Generation ownClaim, LogPosition have);
+
+    /** Readies the rest of the archive for a generation with that seed, or says why there may be none. */
+    CompletableFuture<Optional<String>> admit(Checkpoint seed, Founder founder);
 }

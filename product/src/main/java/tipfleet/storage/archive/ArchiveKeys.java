@@ -20,6 +20,7 @@ public final class ArchiveKeys {
     public static final String MOVES = "moves/";
     public static final String RECORDS = "records/";
     public static final String BLOCKS = "blocks/";
+    public static final String MEMBERS = "members/";
     public static final String RUNS = "runs/";
 
     private static final String PART = "[A-Za-z0-9_-][A-Za-z0-9._-]{0,200}";

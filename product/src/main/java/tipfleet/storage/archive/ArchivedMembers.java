@@ -75,6 +75,6 @@ public final class ArchivedMembers {
     }
 
     private static String key(long lastHeight) {
-        return "members/1/" + HexFormat.of().toHexDigits(lastHeight);
+        return ArchiveKeys.MEMBERS + "1/" + HexFormat.of().toHexDigits(lastHeight);
     }
 }

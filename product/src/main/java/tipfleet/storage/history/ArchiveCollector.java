@@ -98,7 +98,7 @@ final class ArchiveCollector {
         List<StoredObject> page = archive.list(ArchivedRuns.PREFIX, after, ObjectStore.MAX_PAGE, ArchivedRuns.TIMEOUT);
         // A catalog may name a run that the archive has lost since. Then the narrow ones are all that is left.
         for (SortedRun wider : lasting) {
-            if (page.stream().map(ArchiveCollector::run).anyMatch(run -> run != null && wider.isWiderThan(run))
+            if (page.stream().map(ArchivedRuns::runOf).anyMatch(run -> run != null && wider.isWiderThan(run))
                     && runs.list(wider).size() < wider.partCount()) {
                 LOG.warn("keeping the runs that {} replaces, since the archive lacks some of its parts", wider);
                 lasting = lasting.stream().filter(other -> !other.equals(wider)).toList();
@@ -112,7 +112,7 @@ final class ArchiveCollector {
         if (page.size() < ObjectStore.MAX_PAGE) {
             listedTo = null;
         } else {
-            SortedRun last = run(page.getLast());
+            SortedRun last = ArchivedRuns.runOf(page.getLast());
             listedTo = last == null || isReplaced(page.getLast())
                     ? page.getLast().key()
                     : ArchivedRuns.folder(last) + PAST_PARTS;
@@ -120,12 +120,7 @@ final class ArchiveCollector {
     }
 
     private boolean isReplaced(StoredObject object) {
-        SortedRun run = run(object);
+        SortedRun run = ArchivedRuns.runOf(object);
         return run != null && lasting.stream().anyMatch(other -> other.isWiderThan(run));
-    }
-
-    private static @Nullable SortedRun run(StoredObject object) {
-        return SortedRun.parse(
-                object.key().substring(ArchivedRuns.PREFIX.length()).split("/", -1)[0]);
     }
 }

@@ -129,13 +129,35 @@ public final class ArchivedCatalogs {
         }
     }
 
-    private void put(Catalog catalog) throws IOException {
-        byte[] content = ChecksummedFrames.frame(CODEC.encode(catalog));
-        HexFormat hex = HexFormat.of();
-        String key = PREFIX + hex.toHexDigits(~catalog.settledCount()) + "-"
-                + hex.toHexDigits(catalog.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content));
-        archive.put(key, content, TIMEOUT);
+    /** All that the catalogs say which can be read. It is for a backup's copy, where the rest are about to be replaced. */
+    public Catalog readSound() throws IOException {
+        return join(read(archive.listAll(PREFIX, TIMEOUT), Map.of()).values());
+    }
+
+    /** For a backup's copy, which has one catalog. */
+    void deleteAllBut(Catalog kept) throws IOException {
+        String key = key(kept, content(kept));
+        for (Listed other : list()) {
+            if (!other.key().equals(key)) {
+                archive.delete(other.key(), TIMEOUT);
+            }
+        }
+    }
+
+    void put(Catalog catalog) throws IOException {
+        byte[] content = content(catalog);
+        archive.put(key(catalog, content), content, TIMEOUT);
         learn(catalog);
+    }
+
+    private static byte[] content(Catalog catalog) {
+        return ChecksummedFrames.frame(CODEC.encode(catalog));
+    }
+
+    private static String key(Catalog catalog, byte[] content) {
+        HexFormat hex = HexFormat.of();
+        return PREFIX + hex.toHexDigits(~catalog.settledCount()) + "-"
+                + hex.toHexDigits(catalog.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content));
     }
 
     /** All that the newest catalogs say. If none can be read, it throws, unless that is a shortfall to be mended. */

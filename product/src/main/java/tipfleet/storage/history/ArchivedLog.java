@@ -81,6 +81,17 @@ public final class ArchivedLog {
         }
     }
 
+    /** Throws {@link LogGapException} unless the pages and the chain alone have every entry from that one on. */
+    public void requirePagesFrom(long first) throws IOException {
+        for (long next = first; next < forgotten; ) {
+            int found = pages.read(next).size();
+            if (found == 0) {
+                throw new LogGapException(next);
+            }
+            next += found;
+        }
+    }
+
     /** The newest entry with that hash. Null means that the log has none. It may take a few reads for each run. */
     public @Nullable Settled find(Hash hash) throws IOException {
         List<Settled> found = new ArrayList<>();

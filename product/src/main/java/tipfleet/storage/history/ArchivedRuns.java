@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -150,7 +151,12 @@ final class ArchivedRuns {
                 part, shards, new ChunkedBytes((position, length) -> read(part, position, length, TIMEOUT)));
     }
 
-    private static String key(Part part) {
+    /** The run that an object under {@link #PREFIX} belongs to, if its name is one. */
+    static @Nullable SortedRun runOf(StoredObject object) {
+        return SortedRun.parse(object.key().substring(PREFIX.length()).split("/", -1)[0]);
+    }
+
+    static String key(Part part) {
         return folder(part.run()) + HexFormat.of().toHexDigits(part.index());
     }
 

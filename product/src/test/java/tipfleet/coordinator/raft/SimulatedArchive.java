@@ -2,6 +2,7 @@ package tipfleet.coordinator.raft;
 
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,12 @@ public class SimulatedArchive implements RecoveryArchive {
                         .max()
                         .orElse(0),
                 newest != null && newest.position().isAfter(have) && !hidesRecords ? newest : null));
+    }
+
+    /** It has no history to object with. */
+    @Override
+    public CompletableFuture<Optional<String>> admit(Checkpoint seed, Founder founder) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     private <T> CompletableFuture<T> call(Supplier<T> action) {

@@ -1,0 +1,84 @@
+package tipfleet.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tipfleet.coordinator.node.ArchiveBackup;
+import tipfleet.protocol.chain.Tip;
+import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.FolderStore;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.RcloneStore;
+
+@Command(
+        name = "backup",
+        description =
+                "Copy an archive, which may be live, and check the copy. A repeat copies only what is new. Run one"
+                        + " at a time for each archive.")
+final class BackupCommand implements Callable<Integer> {
+    @Parameters(
+            index = "0",
+            paramLabel = "ARCHIVE",
+            description = "A folder, or an rclone path such as s3:bucket/prefix.")
+    private String source;
+
+    @Parameters(index = "1", paramLabel = "COPY", description = "The same: an empty place, or an earlier copy.")
+    private String copy;
+
+    @Option(
+            names = "--upload-wait",
+            paramLabel = "TIME",
+            defaultValue = "30s",
+            description = "How long to wait for the next of the tip's blocks, if the archive lacks some.")
+    private Duration uploadWait;
+
+    @Override
+    public Integer call() throws IOException {
+        Path scratch = Files.createTempDirectory("tipfleet-backup");
+        try (ObjectStore from = open(source, scratch);
+                ObjectStore to = open(copy, scratch)) {
+            return report(run(new ArchiveBackup(from, to), scratch));
+        } finally {
+            Folders.delete(scratch);
+        }
+    }
+
+    private ArchiveBackup.Result run(ArchiveBackup backup, Path scratch) throws IOException {
+        Thread onSignal = new Thread(() -> release(backup));
+        Runtime.getRuntime().addShutdownHook(onSignal);
+        try {
+            return backup.run(scratch, uploadWait);
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(onSignal);
+            release(backup);
+        }
+    }
+
+    private int report(ArchiveBackup.Result result) {
+        Tip tip = result.chain().tip();
+        System.out.println(
+                copy + " restores to " + (tip == null ? "a fleet with no tip" : "block " + tip.block()) + ".");
+        if (result.losses() > 0) {
+            System.err.println("tipfleet: both the archive and the copy lack the " + result.losses()
+                    + " older objects that are named above");
+        }
+        return result.losses() > 0 ? 1 : 0;
+    }
+
+    private static void release(ArchiveBackup backup) {
+        try {
+            backup.release();
+        } catch (IOException e) {
+            System.err.println("tipfleet: delete the object `hold` in the archive yourself: " + e.getMessage());
+        }
+    }
+
+    private static ObjectStore open(String place, Path scratch) {
+        return RcloneStore.isRemote(place) ? new RcloneStore(place, scratch) : new FolderStore(Path.of(place));
+    }
+}

@@ -1,0 +1,149 @@
+package tipfleet.coordinator.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tipfleet.coordinator.raft.LogPosition;
+import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GenerationStart;
+import tipfleet.protocol.chain.LogPage;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.runtime.os.FleetId;
+import tipfleet.runtime.os.SetupException;
+import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StoredObject;
+import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.ArchivedLog;
+import tipfleet.storage.history.HistoryCopy;
+import tipfleet.storage.run.Catalog;
+
+/**
+ * Copies a live archive. The newest record, and the catalog of its time, decide what the copy must hold. They are read first and written
+ * last, so the copy restores to the last backup that got that far, however a later one ends.
+ */
+public final class ArchiveBackup {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final Archive source;
+    private final Archive copy;
+    private final FleetId fleet;
+
+    /** What the copy restores to, and how many older objects neither side has a sound file of. */
+    public record Result(Chain chain, long losses) {}
+
+    /** Writes nothing. */
+    public ArchiveBackup(ObjectStore source, ObjectStore copy) throws IOException {
+        fleet = new Archive(source, () -> null)
+                .marker(TIMEOUT)
+                .orElseThrow(() -> new SetupException(source + " has no marker, so it is no archive, or not mounted"));
+        this.source = new Archive(source, () -> fleet);
+        this.copy = new Archive(copy, () -> fleet);
+    }
+
+    /**
+     * Makes or renews the copy, and leaves the source's hold for the caller to {@link #release}.
+     *
+     * @param patience how long to wait for the next of the tip's blocks to reach the source
+     */
+    public Result run(Path scratch, Duration patience) throws IOException {
+        refuseOtherHistory();
+        source.put(ArchiveKeys.HOLD, new byte[0], TIMEOUT);
+        // In this order, a fleet that records its tips has no catalog that is later than the record.
+        Catalog catalog = new ArchivedCatalogs(source).read();
+        ArchiveRecords.Stored record = ArchiveRecords.newestStored(source, LogPosition.START);
+        if (record == null) {
+            throw new IOException(source + " has no record of a tip yet");
+        } else if (catalog.settledCount() > record.chain().settledCount()) {
+            throw new IOException("the newest record in " + source
+                    + " is older than its history. See that the coordinator can write there");
+        }
+        Chain earlier = earlierChain();
+        requireContinues(record.chain(), earlier);
+        if (!copy.mark(fleet, TIMEOUT).equals(fleet)) {
+            throw refusal("belongs to another fleet");
+        }
+        // The copy may have a merged run that the source has lost.
+        Catalog copied = new ArchivedCatalogs(copy).readSound();
+        if (copied.settledCount() > record.chain().settledCount()) {
+            throw refusal("has later history than the source");
+        }
+
+        HistoryCopy history = new HistoryCopy(source, copy, record.chain(), catalog.join(copied), scratch);
+        long losses = history.copy(LogPage.firstRemembered(earlier), patience);
+        history.copyAll(ArchiveKeys.CLAIMS);
+        history.copyAll(ArchiveKeys.MOVES);
+        history.commit();
+        copy.put(record.key(), record.content().array(), TIMEOUT);
+
+        for (String older : keys(copy, ArchiveKeys.RECORDS)) {
+            if (older.compareTo(record.key()) > 0) {
+                copy.delete(older, TIMEOUT);
+            }
+        }
+        history.prune();
+        return new Result(record.chain(), losses);
+    }
+
+    /** Lets the fleet delete replaced history again. Any thread may call it. */
+    public void release() throws IOException {
+        source.delete(ArchiveKeys.HOLD, TIMEOUT);
+    }
+
+    /** A fleet that runs on the copy first stores a claim there, and claims are never deleted. */
+    private void refuseOtherHistory() throws IOException {
+        Optional<FleetId> marked = copy.marker(TIMEOUT);
+        if (marked.isEmpty()) {
+            return;
+        } else if (!marked.get().equals(fleet)) {
+            throw refusal("belongs to another fleet");
+        }
+        List<String> claims = keys(copy, ArchiveKeys.CLAIMS).stream()
+                .filter(key -> ArchiveKeys.claimGeneration(key) > 0)
+                .toList();
+        List<String> records = keys(copy, ArchiveKeys.RECORDS);
+        List<String> sources = keys(source, ArchiveKeys.RECORDS);
+        if (!keys(source, ArchiveKeys.CLAIMS).containsAll(claims)) {
+            throw refusal("has had a coordinator that the source does not know of, so it may be a live archive");
+        } else if (!records.isEmpty()
+                && (sources.isEmpty() || records.getFirst().compareTo(sources.getFirst()) < 0)) {
+            throw refusal("has a later record than the source. Are the two the wrong way round?");
+        }
+    }
+
+    /** After a restore from an older backup, a later one holds a history that the fleet has left. */
+    private void requireContinues(Chain chain, Chain earlier) throws IOException {
+        if (earlier.recentSettled().isEmpty()) {
+            return;
+        }
+        Settled last = earlier.recentSettled().getLast();
+        if (GenerationStart.sharedEntries(earlier, chain).orElse(Long.MAX_VALUE) < earlier.settledCount()
+                || !new ArchivedLog(source, chain)
+                        .from(last.sequence()).stream().findFirst().equals(Optional.of(last))) {
+            throw refusal("has blocks that are not in the source's history, as after a restore from an older backup");
+        }
+    }
+
+    /** An unmarked copy has none, and a record that an interrupted backup of 0.5.0 left cut short counts as none. */
+    private Chain earlierChain() throws IOException {
+        ArchiveRecords.@Nullable Stored earlier;
+        try {
+            earlier = copy.marker(TIMEOUT).isEmpty() ? null : ArchiveRecords.newestStored(copy, LogPosition.START);
+        } catch (ArchiveRecords.DamagedRecordException e) {
+            earlier = null;
+        }
+        return earlier == null ? Chain.EMPTY : earlier.chain();
+    }
+
+    private SetupException refusal(String reason) {
+        return new SetupException(copy + " " + reason + ". Nothing there was changed; copy to an empty place");
+    }
+
+    private static List<String> keys(ObjectStore store, String prefix) throws IOException {
+        return store.listAll(prefix, TIMEOUT).stream().map(StoredObject::key).toList();
+    }
+}
