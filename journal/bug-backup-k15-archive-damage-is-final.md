@@ -14,4 +14,4 @@ nothing had been reported.
 A block is not computable from anything else that the fleet holds: runs keep only some transactions whole. A second object in the same store would double its size and share
 its faults. What is left is the store's own redundancy, its old versions, a backup, or the publisher's posting the block again. The alarm is what makes those usable in time.
 
-**Test.** `ArchiveDamageTest.aQueryThatMeetsALostBlockRaisesTheAlarmAtOnce`.
+**Tests.** `ArchiveDamageTest.aQueryThatMeetsALostBlockRaisesTheAlarmAtOnce`. `anEvictedBlockOutlastsDamageToItsArchivedFile` shows what stays, and is expected to fail.

@@ -6,7 +6,7 @@
   <parent>
     <groupId>tipfleet</groupId>
     <artifactId>tipfleet-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>tipfleet-lab</artifactId>

@@ -20,6 +20,7 @@ import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.history.HistoryUnavailableException;
+import tipfleet.testing.KnownIssue;
 
 /** No good copy is deleted in favour of a damaged one in the archive, and a loss is reported. */
 class ArchiveDamageTest {
@@ -159,6 +160,23 @@ class ArchiveDamageTest {
         fleet.round();
 
         assertThat(fleet.stores.get(ID).counters().archiveLost.sum()).isOne();
+    }
+
+    @Test
+    void anEvictedBlockOutlastsDamageToItsArchivedFile() throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, SharedHistoryTest.BARE);
+        fleet.grow(30);
+        assertThat(fleet.refusals(ID)).isZero();
+        for (Block block : fleet.chain.subList(0, 10)) {
+            inflict(Damage.DELETED, key(block));
+        }
+        fleet.stop(ID);
+        fleet.start(ID);
+        fleet.rest();
+
+        int refusals = fleet.refusals(ID);
+
+        KnownIssue.shows(() -> assertThat(refusals).isZero());
     }
 
     /** Afterwards the replica has had its look at each block, and the scrub stays off. */
