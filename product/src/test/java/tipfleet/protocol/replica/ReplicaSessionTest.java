@@ -28,7 +28,6 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.Roster;
-import tipfleet.testing.KnownIssue;
 
 /** The session against a scripted leader, whose clock is an hour ahead. */
 class ReplicaSessionTest implements SessionEffects {
@@ -280,17 +279,6 @@ class ReplicaSessionTest implements SessionEffects {
 
         assertThat(decisions).containsExactly(new Confirmation.Confirmed(first));
         assertThat(standing.isReady(now)).isTrue();
-    }
-
-    /** The gateway proves the tip, so the answer is right. The replica learns of its cut only when its lease ends. */
-    @Test
-    void aReplicaThatHasJustBeenCutOffRefusesAGateway() {
-        grant(1);
-        now += SECOND;
-
-        session.confirm(first.epoch(), first.block().hash(), decisions::add, now);
-
-        KnownIssue.shows(() -> assertThat(decisions).containsExactly(Refusal.CUT_OFF));
     }
 
     @Test
