@@ -10,3 +10,4 @@ folder during a founding, and the tip fell to block 5.
 **Cost.** The restoring node's date must be later than those that numbered the lost generations.
 
 **Test.** `RivalsTest.aDiskOfAHistoryThatARestoreGaveUpNeverOutranksTheRestoredFleet`.
+With a date that is behind, the loss remains, as `RivalsTest.norDoesItIfTheRestoringNodesDateIsBehind` shows. It is expected to fail.

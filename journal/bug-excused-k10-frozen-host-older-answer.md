@@ -16,4 +16,4 @@ and 0.4 of each node's core.
 the fault log says `tip-read=lease`. Seven simulated fleets in ten now poll, with any number of wrong clocks, where three did.
 
 **Tests.** `LeaseGrantorTest.aNodeThatWasNotToldToGrantsNothingButStillWaitsOutItsLastProcess`, `ForksIT.aBusyReplicaTakesNoLeaseByDefaultAndAnswersNothingThatArrivesAfterTheCut`
-and `CheckerTest.aFrontThatPollsMayAnswerNothingAfterTheCut`. `WrongClocksIT` keeps leases under test, with the option.
+and `CheckerTest.aFrontThatPollsMayAnswerNothingAfterTheCut`. `WrongClocksIT` keeps leases under test, with the option. `FrozenHostTrial` shows the older answers in the simulator with leases, and none without.

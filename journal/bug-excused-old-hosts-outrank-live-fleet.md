@@ -37,4 +37,4 @@ Generation numbers have nine digits.
 **What is left.** If most seats have two live processes, one side's archive is late, and the other founds just then, an unrecorded tip can be lost. Moves prevent that, except after a
 `restore` onto new hosts with the old ones still able to reach the same archive. A restore under a date earlier than the lost generations' is unprotected.
 
-**Tests.** `RivalsTest`, `MovesTest`, `ArchiveRecordsTest.aLeaderLearnsOfAHigherClaimWithItsRecord`, and `ModelCheckTest.generationsThatRunSideBySideAndRestores`.
+**Tests.** `RivalsTest`, `RandomRivalsTest`, which also plants both mistakes, `MovesTest`, `ArchiveRecordsTest.aLeaderLearnsOfAHigherClaimWithItsRecord`, and `ModelCheckTest.generationsThatRunSideBySideAndRestores`.

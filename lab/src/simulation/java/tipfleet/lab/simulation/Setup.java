@@ -32,6 +32,10 @@ record Setup(
         return new Setup(replicas, coordinators, policy, limits, nanos, realRaft, leases);
     }
 
+    Setup withoutLeases() {
+        return new Setup(replicas, coordinators, policy, limits, queryGapNanos, realRaft, false);
+    }
+
     Setup onRealRaft() {
         return new Setup(replicas, coordinators, policy, limits, queryGapNanos, true, leases);
     }

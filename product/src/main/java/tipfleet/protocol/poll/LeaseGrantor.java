@@ -29,6 +29,12 @@ public final class LeaseGrantor {
     /** How often the peers' clocks are read during a count. */
     private static final long READING_INTERVAL = 10 * Timing.MILLISECOND;
 
+    /**
+     * No lease is granted while tips come closer together than this. Each node's leases would end at other moments, so the nodes
+     * would leapfrog each other's tips, and no poll would find two that agree.
+     */
+    private static final long QUICK_TIPS = 3 * TipLease.WAIT / 2;
+
     /** Stands for whoever has leases from an earlier process with this node's name. */
     private static final Outbox<Long> FORGOTTEN = _ -> {};
 
@@ -58,6 +64,9 @@ public final class LeaseGrantor {
 
     private final Map<String, Long> peerMachines = new HashMap<>();
     private @Nullable TipId named;
+    private @Nullable TipId lastApplied;
+    private long appliedAt = Timing.LONG_AGO;
+    private long tipsAreQuickUntil = Timing.LONG_AGO;
     private boolean begun;
     private boolean recalling;
     private long readAt = Timing.LONG_AGO;
@@ -81,7 +90,12 @@ public final class LeaseGrantor {
         }
         PollAnswer answer = answer(now);
         Long leaseFrom = null;
-        if (request != null && answer != null && !recalling && !isGivenUp(request) && mayGrant(request)) {
+        if (request != null
+                && answer != null
+                && !recalling
+                && now >= tipsAreQuickUntil
+                && !isGivenUp(request)
+                && mayGrant(request)) {
             leases.remove(front);
             leases.put(front, new Countdown(host.nextPoll(), request.machine() != own.machine(), now));
             leaseFrom = request.sentAt();
@@ -126,6 +140,11 @@ public final class LeaseGrantor {
         PollAnswer applied = host.applied();
         if (applied == null) {
             return null;
+        }
+        if (!applied.tip().equals(lastApplied)) {
+            tipsAreQuickUntil = now - appliedAt < QUICK_TIPS ? now + QUICK_TIPS : tipsAreQuickUntil;
+            appliedAt = lastApplied == null ? Timing.LONG_AGO : now;
+            lastApplied = applied.tip();
         }
         if (!begun && !alone) {
             // Counted from catching up, since until then a process that this one replaces could still be granting.

@@ -26,6 +26,9 @@ final class CommitHistory {
     /** True while only a minority of disks may go back. What every member has synced then counts as recorded. */
     boolean owesWhatAllHaveSynced;
 
+    /** For a test that judges a loss itself. */
+    boolean owesNothing;
+
     long lastCommitted;
     long roundsConfirmed;
     String violation;
@@ -95,7 +98,7 @@ final class CommitHistory {
 
     private void requireKept(long term, long owed) {
         require(
-                contains(stateAtElection.get(term), owed),
+                owesNothing || contains(stateAtElection.get(term), owed),
                 "the leader of term " + Terms.text(term) + " has lost a command that is owed");
     }
 }

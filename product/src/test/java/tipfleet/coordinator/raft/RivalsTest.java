@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import tipfleet.testing.KnownIssue;
 
 /** Generations that no founding has stopped, and ones that a restore has forgotten. */
 class RivalsTest {
@@ -49,34 +51,16 @@ class RivalsTest {
 
     @Test
     void aDiskOfAHistoryThatARestoreGaveUpNeverOutranksTheRestoredFleet() {
-        cluster.allowOldDisks();
-        Runnable putArchiveBack = cluster.archive.backUp();
-        for (int founding = 0; founding < 3; founding++) {
-            cluster.machines.forEach(SimulatedMachine::crash);
-            cluster.machines.forEach(SimulatedMachine::start);
-            cluster.awaitProgress(5000);
-        }
-        cluster.machines.forEach(SimulatedMachine::crash);
-        cluster.run(100);
-        putArchiveBack.run();
-        cluster.history.forgiveAll();
-        for (SimulatedMachine machine : List.of(a, b)) {
-            machine.disk = new byte[0];
-            machine.start();
-            machine.member().restore();
-        }
-        cluster.awaitProgress(7500);
-        cluster.run(1000);
-        long served = a.client().state;
+        assertThat(restoredFleetOutlivesALostDisk(0)).isTrue();
+    }
 
-        b.crash();
-        b.start();
-        c.start();
-        cluster.run(100);
-        cluster.awaitProgress(7500);
+    @Test
+    void norDoesItIfTheRestoringNodesDateIsBehind() {
+        cluster.history.owesNothing = true;
+        cluster.history.hasRivals = true;
+        boolean kept = restoredFleetOutlivesALostDisk(-TimeUnit.DAYS.toNanos(1));
 
-        assertThat(cluster.history.contains(cluster.leader().client().state, served))
-                .isTrue();
+        KnownIssue.shows(() -> assertThat(kept).isTrue());
     }
 
     @Test
@@ -91,5 +75,36 @@ class RivalsTest {
 
         assertThat(c.client().replaced).isFalse();
         assertThat(c.votes()).isTrue();
+    }
+
+    private boolean restoredFleetOutlivesALostDisk(long dateErrorNanos) {
+        cluster.allowOldDisks();
+        Runnable putArchiveBack = cluster.archive.backUp();
+        for (int founding = 0; founding < 3; founding++) {
+            cluster.machines.forEach(SimulatedMachine::crash);
+            cluster.machines.forEach(SimulatedMachine::start);
+            cluster.awaitProgress(5000);
+        }
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        putArchiveBack.run();
+        cluster.history.forgiveAll();
+        for (SimulatedMachine machine : List.of(a, b)) {
+            machine.disk = new byte[0];
+            machine.calendarOffsetNanos = dateErrorNanos;
+            machine.start();
+            machine.member().restore();
+        }
+        cluster.awaitProgress(7500);
+        cluster.run(1000);
+        long served = a.client().state;
+
+        b.crash();
+        b.start();
+        c.start();
+        cluster.run(100);
+        cluster.awaitProgress(7500);
+
+        return cluster.history.contains(cluster.leader().client().state, served);
     }
 }

@@ -114,6 +114,20 @@ class LeaseGrantorTest implements LeaseGrantor.Host {
     }
 
     @Test
+    void noLeaseIsGrantedWhileTipsComeQuickerThanOneLasts() {
+        startBeside(PEER);
+        applied = T1;
+        grantor.tick(now);
+
+        now += 140 * MILLISECOND;
+        applied = new TipId(1, 7, 12, new Hash(3, 0, 0, 0));
+        assertThat(ask(ELSEWHERE, -1).receipt().leaseFrom()).isNull();
+
+        now += 2 * TipLease.WAIT;
+        assertThat(ask(ELSEWHERE, -1).receipt().leaseFrom()).isNotNull();
+    }
+
+    @Test
     void aNewGenerationIsSilentWhileALeaseOfTheLastRuns() {
         startBeside(PEER);
         ask(ELSEWHERE, -1);

@@ -1,0 +1,110 @@
+package tipfleet.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.coordinator.raft.SimulatedCluster.millis;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tipfleet.testing.Mutant;
+
+/**
+ * Every seat has two hosts, and the two sets meet only in the archive. Hosts of either come and go at random, and now and then
+ * everything is restored from a backup. No commit that was recorded since the last restore may be lost.
+ */
+@Tag("long")
+class RandomRivalsTest {
+    private static final long SEEDS = Long.getLong("raft.seeds", 60);
+
+    @Test
+    void nothingRecordedIsLostAndProgressResumes() {
+        assertThat(LongStream.range(0, SEEDS).parallel().mapToObj(new Run()).flatMap(Optional::stream))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "StateRecorder | highestClaim <= record.position().generation() | true",
+                "Generation | date > LAST_SECOND ? 0 : date | 0"
+            })
+    void withoutTheFenceOrTheDateCommitsAreLost(String className, String code, String replacement) {
+        Mutant mutant = new Mutant(List.of(new Mutant.Edit("coordinator.raft." + className, code, replacement)));
+
+        assertThat(LongStream.range(0, 200)
+                        .mapToObj(mutant.<LongFunction<Optional<String>>>instantiate(Run.class))
+                        .flatMap(Optional::stream)
+                        .filter(failure -> failure.contains("a broken rule"))
+                        .findFirst())
+                .isPresent();
+    }
+
+    static final class Run implements LongFunction<Optional<String>> {
+        @Override
+        public Optional<String> apply(long seed) {
+            try {
+                run(SimulatedCluster.started(3, seed));
+                return Optional.empty();
+            } catch (AssertionError broken) {
+                return Optional.of(broken.getMessage());
+            }
+        }
+
+        private static void run(SimulatedCluster cluster) {
+            Random random = cluster.random;
+            cluster.allowOldDisks();
+            cluster.history.hasRivals = true;
+            List<SimulatedMachine> live = List.copyOf(cluster.machines);
+            List<SimulatedMachine> old = live.stream().map(cluster::addTwinOf).toList();
+            for (int seat = 0; seat < live.size(); seat++) {
+                old.get(seat).disk = live.get(seat).disk;
+                old.get(seat).calendarOffsetNanos = live.get(seat).calendarOffsetNanos;
+            }
+            cluster.drop = (from, to, message) -> live.contains(from) != live.contains(to);
+            Runnable putArchiveBack = cluster.archive.backUp();
+            boolean datesAreRight = live.getFirst().calendarOffsetNanos == 0;
+            for (int step = 0; step < 25; step++) {
+                List<SimulatedMachine> side = random.nextBoolean() ? live : old;
+                SimulatedMachine one = side.get(random.nextInt(side.size()));
+                switch (random.nextInt(8)) {
+                    case 0 -> side.forEach(SimulatedMachine::crash);
+                    case 1 -> one.crash();
+                    case 2 -> side.forEach(machine -> machine.pause(millis(random.nextInt(6000))));
+                    case 3 -> cluster.archive.longestCallNanos = millis(1 + random.nextInt(500));
+                    case 4 -> {
+                        if (datesAreRight) {
+                            restore(cluster, putArchiveBack, side.subList(0, 2));
+                        }
+                    }
+                    default -> side.forEach(SimulatedMachine::start);
+                }
+                cluster.run(random.nextInt(5000));
+            }
+            old.forEach(SimulatedMachine::crash);
+            live.forEach(SimulatedMachine::start);
+            live.forEach(machine -> machine.post(() -> machine.member().restore()));
+            cluster.run(15_000);
+            cluster.awaitProgress(5000);
+        }
+
+        /** The other hosts keep their disks, of the history that is lost. */
+        private static void restore(SimulatedCluster cluster, Runnable putArchiveBack, List<SimulatedMachine> wiped) {
+            cluster.machines.forEach(SimulatedMachine::crash);
+            cluster.run(1000);
+            putArchiveBack.run();
+            cluster.history.forgiveAll();
+            for (SimulatedMachine machine : wiped) {
+                machine.disk = new byte[0];
+                machine.start();
+                machine.member().restore();
+            }
+        }
+    }
+}
