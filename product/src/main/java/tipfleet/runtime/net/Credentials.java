@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,11 @@ public final class Credentials {
     private final TlsChannels channels = new TlsChannels(this);
     private final ProvedLinks provedLinks = new ProvedLinks(this);
     private volatile Content content;
+
+    /** The digests of the tokens that were once accepted. This and the next field belong to the watching thread. */
+    private final Set<String> withdrawnTokens = new HashSet<>();
+
+    private boolean remembersMoreThanFolder;
 
     private Credentials(String cluster, Content content) {
         this.cluster = cluster;
@@ -178,15 +185,30 @@ public final class Credentials {
     private void replace(Content fresh, boolean steady, Path folder) throws IOException {
         TlsIdentity before = content.tls();
         TlsIdentity after = fresh.tls();
-        if (after == null || (before != null && !after.revoked().containsAll(before.revoked()))) {
-            throw new IOException("a certificate or a revocation is missing");
+        if (after == null || before == null) {
+            throw new IOException("a certificate is missing");
+        }
+        boolean forgets = !after.revoked().containsAll(before.revoked());
+        // A cluster folder that was restored from a backup never gets its revocations back, and must still rotate.
+        if (forgets && before.authorities().containsAll(after.authorities()) && !remembersMoreThanFolder) {
+            throw new IOException("a revocation is missing; if the cluster folder was restored, rotate its credentials");
         }
         if (fresh.tokens().containsValue(CredentialRole.ANY)
                 && !content.tokens().containsValue(CredentialRole.ANY)) {
             throw new IOException("the list of tokens is missing");
         }
         if (steady) {
-            content = fresh;
+            Map<String, CredentialRole> tokens = new HashMap<>(fresh.tokens());
+            content.tokens().keySet().stream()
+                    .filter(digest -> !tokens.containsKey(digest))
+                    .forEach(withdrawnTokens::add);
+            if (forgets) {
+                LOG.warn("the new credentials lack a revocation; it stays in force until this process ends");
+                tokens.keySet().removeAll(withdrawnTokens);
+            }
+            remembersMoreThanFolder = forgets;
+            after = after.alsoRevoking(before.revoked());
+            content = new Content(fresh.secrets(), tokens, after);
             LOG.info("took the new credentials in {}", folder.toAbsolutePath().normalize());
             channels.closeDistrusted(after);
             provedLinks.retireDistrusted();

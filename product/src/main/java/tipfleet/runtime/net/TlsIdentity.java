@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.TrustManager;
 
 /**
@@ -57,6 +58,11 @@ record TlsIdentity(
             throw new GeneralSecurityException("no authority in ca.pem issued host.p12");
         }
         return identity;
+    }
+
+    TlsIdentity alsoRevoking(Set<BigInteger> serials) {
+        Set<BigInteger> all = Stream.concat(revoked.stream(), serials.stream()).collect(toUnmodifiableSet());
+        return new TlsIdentity(contexts, self, expiry, authorities, all);
     }
 
     boolean isRevoked(Principal peer) {

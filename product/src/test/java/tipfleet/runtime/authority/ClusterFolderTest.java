@@ -151,6 +151,50 @@ class ClusterFolderTest {
         assertThat(folder.resolve("cluster/authority.p12")).doesNotExist();
     }
 
+    @Test
+    void aClusterThatWasRestoredFromBeforeARevocationStillRotatesAndTheRevocationHolds() throws Exception {
+        Path running = copy(SERVER);
+        Path revoked = copy(WATCHING);
+        Path old = copy(PUBLISHING);
+        URI route = serve(running);
+        ClusterFolder backup = ClusterFolder.open(copyTree(folder.resolve("cluster"), folder.resolve("backup")));
+        cluster.revoke(WATCHING.name());
+        cluster.save();
+        copy(SERVER, running);
+        await().atMost(PATIENCE).until(() -> withToken(revoked, "token", route) == 401);
+
+        cluster = backup;
+        for (int step = 1; step <= 2; step++) {
+            cluster.rotate();
+            cluster.save();
+            copy(SERVER, running);
+        }
+        Path fresh = copy(PUBLISHING);
+        await().atMost(PATIENCE).until(() -> withToken(fresh, "token", route) == 200);
+        assertThat(isShutOut(revoked, fresh, route)).isTrue();
+
+        cluster.rotate();
+        cluster.save();
+        copy(SERVER, running);
+        await().atMost(PATIENCE).until(() -> isShutOut(old, fresh, route));
+        assertThat(withToken(fresh, "token", route)).isEqualTo(200);
+    }
+
+    /** An old folder no longer trusts the server, so its token is tried with the new authorities. */
+    private static boolean isShutOut(Path old, Path fresh, URI route) throws Exception {
+        Files.copy(fresh.resolve("ca.pem"), old.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+        return withToken(old, "token", route) == 401;
+    }
+
+    private static Path copyTree(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        }
+        return to;
+    }
+
     private URI serve(Path credentials) {
         return serve(ApiServer.bind(Network.loopback(Credentials.load(credentials)), 0));
     }
