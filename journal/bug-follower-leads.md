@@ -8,6 +8,6 @@ as if anvil might have answered from the next block. Anyone can put such an auth
 **Fix.** `blobGasUsed` is computed from the transaction's blobs. The account is asked about once more, with no pause: the next block's nonce would be higher, and never lower.
 
 **What remains.** The OP Stack's `l1GasPrice` and its like are still the node's word, though the fee that they explain is checked. Before mainnet's Byzantium fork, a node
-that gives a receipt a `status` stops the follower, since the root was taken over another member.
+that leaves out a receipt's `root` stops the follower, since nothing can then be checked. One that only adds a `status` used to, and no longer does.
 
 **Tests.** `BranchReaderTest.aReceiptsBlobGasFollowsFromItsTransactionWhateverTheNodeSays` and `LyingNodeIT.anAuthorizationThatIsNotUsedCostsOneMoreQuestion`.

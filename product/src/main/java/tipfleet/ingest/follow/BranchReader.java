@@ -32,6 +32,9 @@ final class BranchReader {
     /** Where mainnet moved the DAO's balances by decree: no transaction, trace or header field shows it. */
     private static final long DAO_FORK_HEIGHT = 1_920_000;
 
+    /** Below it, mainnet hashed a state root in the place of a receipt's status. Some nodes show both. */
+    private static final long BYZANTIUM_HEIGHT = 4_370_000;
+
     private final NodeClient client;
     private final EthereumNode node;
     private final Tracers tracers;
@@ -160,6 +163,11 @@ final class BranchReader {
 
     private CheckedBlock check(Hash hash, JsonNode block, JsonNode receipts) throws InterruptedException {
         EthereumNode.requireBlock(hash, block);
+        if (chainId == MAINNET && ReplyFields.number(block, "number") < BYZANTIUM_HEIGHT) {
+            receipts.valueStream()
+                    .filter(receipt -> receipt.hasNonNull("root"))
+                    .forEach(receipt -> receipt.asObject().remove("status"));
+        }
         List<JsonNode> uncles = new ArrayList<>();
         for (int i = 0; i < block.path("uncles").size(); i++) {
             uncles.add(client.call("eth_getUncleByBlockHashAndIndex", hash.toString(), Quantity.format(i)));

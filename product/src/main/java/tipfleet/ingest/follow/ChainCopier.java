@@ -18,7 +18,6 @@ import tipfleet.protocol.chain.Finality;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
-import tipfleet.protocol.ledger.Hash;
 
 /** Reads blocks from one node and posts them to the fleet. Belongs to that node's {@link FollowLoop}. */
 final class ChainCopier {
@@ -97,27 +96,6 @@ final class ChainCopier {
         }
     }
 
-    /** Posts again the lost blocks that this process still has. It needs no node. */
-    void restoreKept(LedgerView ledger) throws InterruptedException {
-        for (Hash hash : ledger.missing()) {
-            Optional<Block> kept = fleet.posted().find(hash);
-            if (kept.isPresent()) {
-                restore(kept::get);
-            }
-        }
-    }
-
-    /** Posts the other lost blocks again. Staged ones that the node still has are posted with their branch. */
-    void restoreFromNode(LedgerView ledger) throws InterruptedException {
-        for (BlockHeader block : ledger.blocks()) {
-            if (ledger.missing().contains(block.hash())
-                    && fleet.posted().find(block.hash()).isEmpty()
-                    && !restore(() -> asPosted(block, ledger))) {
-                return;
-            }
-        }
-    }
-
     /** A block that the fleet knows, with the content that it was posted with. */
     Block asPosted(BlockHeader header, LedgerView ledger) throws InterruptedException {
         Optional<Block> kept = fleet.posted().find(header.hash());
@@ -190,19 +168,5 @@ final class ChainCopier {
         }
         node.requireCanonical(header);
         return block;
-    }
-
-    /** A feed that lost its disk may have held the only copy of a block that is not yet the tip. */
-    private boolean restore(BlockSource lost) throws InterruptedException {
-        try {
-            Block block = lost.read();
-            feed.restore(block);
-            LOG.info("Posted {} again, which the fleet had lost", block.header());
-            return true;
-        } catch (NodeException | IOException e) {
-            // Carry on: if the node has abandoned these blocks, publishing their rivals frees the tip.
-            status.warn("cannot restore a block that the fleet has lost: " + e.getMessage());
-            return false;
-        }
     }
 }

@@ -53,6 +53,7 @@ final class FollowLoop implements Runnable {
     private final FleetSide fleet;
     private final Witness witness;
     private final NodeStatus status;
+    private final LostBlocks lost;
 
     private @Nullable ChainCopier copier;
     private @Nullable Overdue overdue;
@@ -64,6 +65,7 @@ final class FollowLoop implements Runnable {
         this.fleet = fleet;
         this.witness = witness;
         this.status = status;
+        lost = new LostBlocks(fleet, status);
     }
 
     /** Returns when interrupted. */
@@ -101,9 +103,7 @@ final class FollowLoop implements Runnable {
     private Round round() throws IOException, InterruptedException {
         LedgerView ledger = fleet.feed().ledger();
         fleet.posted().forgetUpTo(ledger.finalHeight());
-        if (copier != null) {
-            copier.restoreKept(ledger);
-        }
+        lost.restoreKept(ledger);
         Status now = node.status();
         BlockHeader head = ledger.head();
         if (head == null || (ledger.tip() == null && ledger.blocks().size() == 1)) {
@@ -124,7 +124,7 @@ final class FollowLoop implements Runnable {
         }
         ChainCopier blocks = copier(now.chainId());
         status.heights(now.head().height(), head.height());
-        blocks.restoreFromNode(ledger);
+        lost.restoreFromNode(ledger, hash -> blocks.asPosted(node.header(hash), ledger));
         FleetTree tree = new FleetTree(head, ledger.blocks());
         Gap gap = gapTo(now.head(), tree);
         witness.saw(new Sighting(

@@ -191,7 +191,8 @@ public final class Credentials {
         boolean forgets = !after.revoked().containsAll(before.revoked());
         // A cluster folder that was restored from a backup never gets its revocations back, and must still rotate.
         if (forgets && before.authorities().containsAll(after.authorities()) && !remembersMoreThanFolder) {
-            throw new IOException("a revocation is missing; if the cluster folder was restored, rotate its credentials");
+            throw new IOException(
+                    "a revocation is missing; if the cluster folder was restored, rotate its credentials");
         }
         if (fresh.tokens().containsValue(CredentialRole.ANY)
                 && !content.tokens().containsValue(CredentialRole.ANY)) {

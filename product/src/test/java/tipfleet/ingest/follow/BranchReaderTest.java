@@ -28,6 +28,7 @@ import tipfleet.protocol.ledger.Hex;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
+import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -254,6 +255,25 @@ class BranchReaderTest {
         balances.putAll(Map.of(1, ETHER - FEE, 2, 0L, 3, 0L));
 
         assertThat(read(seal()).transactions().getFirst().succeeded()).isFalse();
+    }
+
+    @Test
+    void anOldReceiptOfMainnetIsHashedWithItsRootThoughTheNodeAddsAStatus() throws Exception {
+        receipt.put("root", expand("#9")).remove("status");
+        Hash hash = seal();
+        receipt.put("status", "0x1");
+
+        assertThat(new BranchReader(client, 1, ChainRules.ETHEREUM).read(hash).transactions())
+                .hasSize(1);
+    }
+
+    @Test
+    void aCreditOutsideTheChainsRulesIsPublishedOrStopsTheFollower() throws Exception {
+        balances.put(7, ETHER);
+
+        List<Account> published = read(seal()).accounts();
+
+        KnownIssue.shows(() -> assertThat(published).contains(new Account(address(7), Amount.of(ETHER), 0)));
     }
 
     @Test
