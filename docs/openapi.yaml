@@ -268,6 +268,7 @@ paths:
           schema: {type: string, enum: [tip]}
         - {name: head, in: query, description: False stages the block., schema: {type: boolean, default: true}}
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
+        - {name: current, in: query, description: The ledger stands on this block now. It needs after., schema: {type: boolean}}
         - {name: safe, in: query, description: The ledger's safe height as of this block., schema: {$ref: '#/components/schemas/Count'}}
         - {name: finalized, in: query, description: The ledger's finalized height as of this block., schema: {$ref: '#/components/schemas/Count'}}
         - {name: stateFrom, in: query, description: The first height at which every account is known., schema: {$ref: '#/components/schemas/Count'}}

@@ -4,7 +4,7 @@ Found by a model that tested the guards. Adding `data=` to a role's file gave "s
 
 **Cause.** `init` writes that setting too, and any repeat was an error. The systemd unit could not have written to the folder either. And `publish` refused the publisher's file once it had the follower's lines.
 
-**Fix.** A line below `init`'s mark replaces one above it. `scripts/install` makes a data folder that lies elsewhere, and lets the unit write to it. `publish` passes over the options of `follow`.
+**Fix.** A line below `init`'s mark replaces one above it. `scripts/install` makes a data folder that lies elsewhere, and lets the unit write to it. It leaves the owner of a folder that has something in it, which my first version took over. `publish` passes over the options of `follow`.
 
 **Cost.** None. The unit's additions are tested as files, and not under systemd.
 

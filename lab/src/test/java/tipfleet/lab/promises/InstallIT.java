@@ -71,6 +71,13 @@ class InstallIT {
         assertThat(folder.resolve("root/etc/systemd/system/tipfleet@coordinator.service.d/data.conf"))
                 .content()
                 .contains("ReadWritePaths=\"/mnt/fast\"");
+
+        Path used = Files.createFile(folder.resolve("root/mnt/fast/something")).getParent();
+        Files.setPosixFilePermissions(used, PosixFilePermissions.fromString("rwxr-xr-x"));
+        install();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(used)))
+                .as("a folder that is in use is not taken over")
+                .isEqualTo("rwxr-xr-x");
     }
 
     @Test

@@ -104,7 +104,7 @@ public record ArchiveLocation(
             AwsCredentialsProvider provider = credentialsFile == null
                     ? EnvironmentVariableCredentialsProvider.create()
                     : new KeyFile(Path.of(credentialsFile), System::nanoTime);
-            provider.resolveCredentials();
+            KeyFile.requireSendable(provider.resolveCredentials());
             return provider;
         } catch (SdkException | IOException e) {
             throw new SetupException(

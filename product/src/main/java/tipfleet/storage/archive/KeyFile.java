@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.profiles.ProfileFile;
 
@@ -54,6 +55,17 @@ final class KeyFile implements AwsCredentialsProvider {
         return keys;
     }
 
+    /** The SDK joins an indented line to the value above it, and no header can carry the line break. */
+    static AwsCredentials requireSendable(AwsCredentials keys) throws IOException {
+        String token = keys instanceof AwsSessionCredentials session ? session.sessionToken() : "";
+        if (!(keys.accessKeyId() + token).matches("[!-~][ -~]*")
+                || !token.equals(token.strip())
+                || keys.secretAccessKey().chars().anyMatch(Character::isISOControl)) {
+            throw new IOException("a key has a line break or another stray character in it");
+        }
+        return keys;
+    }
+
     private static AwsCredentials read(Path file) throws IOException {
         ProfileFile.Builder content = ProfileFile.builder()
                 .type(ProfileFile.Type.CREDENTIALS)
@@ -61,7 +73,7 @@ final class KeyFile implements AwsCredentialsProvider {
         try (ProfileCredentialsProvider profile = ProfileCredentialsProvider.builder()
                 .profileFile(content.build())
                 .build()) {
-            return profile.resolveCredentials();
+            return requireSendable(profile.resolveCredentials());
         } catch (RuntimeException quotesTheFile) {
             // The SDK throws several kinds, and its messages may have a line of the file in them.
             throw new IOException("it has a malformed line, or no [default] profile with both keys");

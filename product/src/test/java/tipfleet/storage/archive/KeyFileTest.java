@@ -42,6 +42,9 @@ class KeyFileTest {
                 "[default]\naws_access_key_id = hush\n",
                 "[default]\naws_access_key_id = user\naws_secret_access_key : hush\n",
                 "[default]\naws_access_key_id = hush\naws_secret_access_key =",
+                "[default]\naws_access_key_id = user\n region = hush\naws_secret_access_key = bad\n",
+                "[default]\naws_access_key_id = user\naws_secret_access_key = bad\n region = hush\n",
+                "[default]\naws_access_key_id = user\naws_secret_access_key = bad\naws_session_token = a\n hush\n",
                 "[hush"
             })
     void theOldKeysStayUntilABadFileIsMendedAndNoMessageQuotesIt(String bad) throws IOException {
