@@ -1,4 +1,4 @@
-# The largest blocks could never get through a link that carried the usual ones
+# The largest blocks and parts could never get through a link that carried the usual ones
 
 Read in the code by a model that tested history; no fleet has shown it. A block of 256 MB had the same minute as any other, so below 4.3 MB/s every try would fail, and nothing more be sealed.
 

@@ -34,7 +34,7 @@ final class HoldingCounts {
             add(counted.remove(member), -1);
             return;
         }
-        boolean isComplete = member.holdings != null && member.holdings.complete();
+        boolean isComplete = member.holdings != null && member.holdings.complete() && !member.holdings.released();
         Count count = new Count(member.state, member.drained, member.progress(lastFork), isComplete);
         Count old = counted.put(member, count);
         if (!count.equals(old)) {
@@ -113,7 +113,7 @@ final class HoldingCounts {
         return 2 * serving.size() < fleet.size();
     }
 
-    /** Whether some live replica has every abandoned block. */
+    /** Whether some live replica can supply every abandoned block. */
     boolean anyComplete() {
         return complete > 0;
     }

@@ -10,12 +10,18 @@ import java.util.List;
  * @param lastFork that of the chain which these holdings were worked out from
  * @param newest the order of the newest held block on that chain's head branch, or 0
  * @param orders the held blocks on any branch that are no older than that chain's tip
- * @param complete whether it also has every abandoned block that was ever served
+ * @param complete whether it also has every abandoned block that was ever served, or knows that the archive has
  * @param applied how many entries of the settled log it knows to be sealed in the archive
+ * @param released whether it has let some of those abandoned blocks go, so that no peer can get them from it
  */
-public record Holdings(long lastFork, long newest, List<Long> orders, boolean complete, long applied) {
+public record Holdings(
+        long lastFork, long newest, List<Long> orders, boolean complete, long applied, boolean released) {
     public Holdings {
         orders = List.copyOf(orders);
+    }
+
+    public Holdings(long lastFork, long newest, List<Long> orders, boolean complete, long applied) {
+        this(lastFork, newest, orders, complete, applied, false);
     }
 
     /** Whether the tip of this order is held. Everyone holds the tip before the first, whose order is 0. */

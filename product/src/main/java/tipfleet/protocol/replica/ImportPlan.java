@@ -220,7 +220,13 @@ public record ImportPlan(
         for (Registered entry : chain.headBranch()) {
             newest = held.contains(entry.hash()) ? entry.order() : newest;
         }
-        return new Holdings(chain.lastFork(), newest, orders, complete, contents.sealed());
+        return new Holdings(
+                chain.lastFork(),
+                newest,
+                orders,
+                complete,
+                contents.sealed(),
+                !contents.released().isEmpty());
     }
 
     private static long size(Collection<BlockInfo> blocks) {

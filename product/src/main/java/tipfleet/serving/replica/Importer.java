@@ -142,6 +142,11 @@ final class Importer implements AutoCloseable {
         return guard.provedBy();
     }
 
+    /** The newest such chain, or the empty one. */
+    Chain admitted() {
+        return admitted.chain();
+    }
+
     void chainChanged(StampedChain newest) {
         heard = newest;
         thenPlan(() -> {});

@@ -31,6 +31,7 @@ import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.DataDirectory;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.Metrics;
+import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
 import tipfleet.serving.answer.SnapshotSource;
@@ -189,6 +190,11 @@ final class Replica implements AutoCloseable {
     }
 
     private void progressed(Importer.Progress progress) {
+        Chain admitted = importer.admitted();
+        store.upkeep()
+                .follow(
+                        admitted,
+                        () -> MonotonicClock.nanos() < session.gate().standing().leaseEnd());
         if (provedBy == null && importer.provedBy() != null) {
             provedBy = importer.provedBy();
             wakeUpkeep();

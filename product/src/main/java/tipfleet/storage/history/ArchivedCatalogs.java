@@ -36,6 +36,7 @@ public final class ArchivedCatalogs {
     private static final int KEPT = 8;
 
     private final ObjectStore archive;
+    private final FleetStanding standing;
     private volatile Catalog newest = Catalog.EMPTY;
     private volatile Map<String, Catalog> lastRead = Map.of();
     private volatile boolean hasLooked;
@@ -44,6 +45,11 @@ public final class ArchivedCatalogs {
     private volatile @Nullable Long askedNanos;
 
     public ArchivedCatalogs(ObjectStore archive) {
+        this(archive, new FleetStanding(archive));
+    }
+
+    ArchivedCatalogs(ObjectStore archive, FleetStanding standing) {
+        this.standing = standing;
         this.archive = archive;
     }
 
@@ -109,11 +115,13 @@ public final class ArchivedCatalogs {
         if (present != null) {
             throw new ArchiveAwayException(present.toString());
         }
+        standing.requireRightToPublish();
         put(newest().join(catalog));
     }
 
     /** Ends a shortfall that has been made good. */
     void publishAgain(Shortfall mended) throws IOException {
+        standing.requireRightToPublish();
         put(mended.known().join(mended.archived()));
         learn(look(Map.of()));
     }

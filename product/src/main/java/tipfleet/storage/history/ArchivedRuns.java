@@ -18,6 +18,7 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Checksum;
+import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
 import tipfleet.storage.archive.StoredObject;
@@ -88,7 +89,7 @@ final class ArchivedRuns {
     }
 
     void upload(Part part, Path file, Checksum checksum) throws IOException {
-        archive.put(key(part), file, checksum, TIMEOUT);
+        archive.put(key(part), file, checksum, Deadline.forTransfer(checksum.sizeBytes(), TIMEOUT));
     }
 
     boolean has(Part part) throws IOException {
@@ -117,7 +118,7 @@ final class ArchivedRuns {
         long size =
                 archive.stat(key(part), TIMEOUT).orElseThrow(() -> lacks(part)).sizeBytes();
         meter.growTo(size);
-        if (!archive.download(key(part), target, TIMEOUT)) {
+        if (!archive.download(key(part), target, Deadline.forTransfer(size, TIMEOUT))) {
             throw lacks(part);
         }
         try {

@@ -23,4 +23,7 @@ interface PartSource {
 
     /** Makes sure that the archive has whatever the runs point into. Only the replica that seals them calls it. */
     default void archiveTargets() throws IOException {}
+
+    /** Looks for them all once more, just before the runs are sealed, and uploads any that the archive has lost. */
+    default void confirmTargets() throws IOException {}
 }

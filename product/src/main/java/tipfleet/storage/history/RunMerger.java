@@ -82,7 +82,8 @@ final class RunMerger {
         plannedFor = duties;
         Map<SizedRun, SealingJob> before = Map.copyOf(jobs);
         jobs.clear();
-        for (SizedRun merge : policy.merges(catalog, duties.isShared())) {
+        for (SizedRun merge :
+                policy.merges(catalog, duties.isShared(), tools.standing().namesContent())) {
             SealingJob running = before.get(merge);
             jobs.put(
                     merge,

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +43,7 @@ final class SealingJob {
             ArchivedCatalogs catalogs,
             PartFiles files,
             Retention retention,
+            FleetStanding standing,
             HistoryTiming timing) {}
 
     private final List<SizedRun> runs;
@@ -53,7 +53,7 @@ final class SealingJob {
     private final Tools tools;
     private final Set<Part> built = new HashSet<>();
     private final Set<Part> uploaded = new HashSet<>();
-    private final Map<SizedRun, SizedRun> complete = new HashMap<>();
+    private final Set<SortedRun> secured = new HashSet<>();
     private final Deque<Part> toBuild = new ArrayDeque<>();
     private Duties duties = Duties.UNKNOWN;
     private long buildNanos;
@@ -209,28 +209,28 @@ final class SealingJob {
         listedNanos = now();
         source.archiveTargets();
 
+        // Nothing is remembered of earlier listings, since a backup may have taken the archive's place meanwhile.
         List<Part> missing = new ArrayList<>();
-        for (SizedRun planned :
-                runs.stream().filter(each -> !complete.containsKey(each)).toList()) {
+        List<SizedRun> sized = new ArrayList<>();
+        for (SizedRun planned : runs) {
             Map<Integer, Long> sizes = tools.archived().list(planned.run());
             planned.run()
                     .parts()
                     .filter(part -> !sizes.containsKey(part.index()))
                     .forEach(missing::add);
-            if (sizes.size() == planned.run().partCount()) {
+            if (sizes.size() < planned.run().partCount()) {
+                secured.remove(planned.run());
+            } else if (!secured.contains(planned.run())) {
                 secure(planned.run());
-                complete.put(
-                        planned,
-                        planned.withBytes(sizes.values().stream()
-                                .mapToLong(Long::longValue)
-                                .sum()));
+                secured.add(planned.run());
             }
+            sized.add(planned.withBytes(
+                    sizes.values().stream().mapToLong(Long::longValue).sum()));
         }
+        missing.forEach(uploaded::remove);
         if (missing.isEmpty()) {
-            tools.catalogs()
-                    .publish(sealed.apply(runs.stream()
-                            .map(each -> complete.getOrDefault(each, each))
-                            .toList()));
+            source.confirmTargets();
+            tools.catalogs().publish(sealed.apply(sized));
         } else if (missing.size() != missingCount) {
             missingCount = missing.size();
             progressNanos = now();

@@ -64,7 +64,8 @@ final class SegmentSealer {
             return TaskStep.IDLE;
         }
         Shards salted = shards(catalog);
-        List<SizedRun> runs = policy.cut(segment, salted, duties.isShared());
+        List<SizedRun> runs =
+                policy.cut(segment, salted, duties.isShared(), tools.standing().namesContent());
         if (job == null || !job.runs().equals(runs)) {
             PartSource source =
                     new SegmentSource(segment, salted, policy, duties.isShared(), blocks, tools.files(), pace);

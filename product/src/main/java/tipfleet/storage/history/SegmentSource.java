@@ -77,4 +77,11 @@ final class SegmentSource implements PartSource {
             membersArchived = true;
         }
     }
+
+    @Override
+    public void confirmTargets() throws IOException {
+        Parallel.map(finalBlocks, UPLOADS_AT_ONCE, block -> !blocks.isInArchive(block) && unconfirmed.add(block));
+        membersArchived &= unconfirmed.isEmpty();
+        archiveTargets();
+    }
 }

@@ -44,6 +44,7 @@ public final class SharedHistory implements AutoCloseable {
     private final Supplier<Catalog> catalog;
     private final HistoryTiming timing;
     private final LocalRuns local;
+    private final FleetStanding standing;
     private final ArchivedCatalogs catalogs;
     private final Retention retention;
     private final RemoteSearch remote;
@@ -69,11 +70,12 @@ public final class SharedHistory implements AutoCloseable {
         this.timing = timing;
         local = new LocalRuns(host.runsFolder(), host.openParts());
         ArchivedRuns archived = new ArchivedRuns(archive, counters.archiveReads, host.readTurns());
-        catalogs = new ArchivedCatalogs(archive);
+        standing = new FleetStanding(archive);
+        catalogs = new ArchivedCatalogs(archive, standing);
         catalogs.learn(catalog.get());
         retention = new Retention(local, host.budget(), host.sealed(), catalogs, catalog, this::duties, timing);
         PartFiles files = new PartFiles(host.staging(), host.budget(), local, archived, retention, counters);
-        SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, timing);
+        SealingJob.Tools tools = new SealingJob.Tools(local, archived, catalogs, files, retention, standing, timing);
         sealer = new SegmentSealer(policy, archive, host.window(), tools, host.budget());
         merger = new RunMerger(policy, tools, catalog, host.budget());
         refiller = new Refiller(tools, merger, refillPace);
@@ -93,6 +95,10 @@ public final class SharedHistory implements AutoCloseable {
 
     public void assign(Duties assigned) {
         duties = assigned;
+    }
+
+    public FleetStanding standing() {
+        return standing;
     }
 
     public Duties duties() {

@@ -10,6 +10,9 @@ public interface WindowBlocks extends SegmentCutter.Blocks {
     /** Returns only when the archive's copy has been read back and found sound, or has been replaced. */
     void archive(BlockInfo block) throws IOException;
 
+    /** Whether the archive lists the block's file. It reads none of it. */
+    boolean isInArchive(BlockInfo block) throws IOException;
+
     /** Uploads the bundles of a segment's {@code ethereum} members. */
     void archiveMembers(List<BlockInfo> finalBlocks) throws IOException;
 }

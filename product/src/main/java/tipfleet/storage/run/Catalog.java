@@ -29,7 +29,8 @@ public record Catalog(
             .thenComparingLong(each -> each.run().first())
             .thenComparingLong(each -> -each.run().last())
             .thenComparingInt(each -> -each.run().partBits())
-            .thenComparingLong(SizedRun::bytes);
+            .thenComparingLong(SizedRun::bytes)
+            .thenComparingLong(each -> each.run().mark());
 
     public static final Catalog EMPTY = new Catalog(0, null, null, List.of());
 

@@ -2,6 +2,7 @@ package tipfleet.storage.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -59,11 +60,15 @@ public record RunPolicy(
      * The runs to cut from a segment.
      *
      * @param shared whether the fleet shares out its history, and so keeps transactions whole in its runs
+     * @param byContent whether the mark covers every entry's digest, so that corrected blocks never give runs of the same names
      */
-    public List<SizedRun> cut(Segment segment, Shards shards, boolean shared) {
+    public List<SizedRun> cut(Segment segment, Shards shards, boolean shared, boolean byContent) {
         List<BlockInfo> blocks = segment.finalBlocks();
         long first = blocks.getFirst().height();
-        long mark = shards.point(blocks.getLast().hash());
+        long mark = byContent
+                ? fold(segment.entries().stream()
+                        .mapToLong(entry -> shards.point(entry.block().digest())))
+                : shards.point(blocks.getLast().hash());
         return Stream.of(RunKind.values())
                 .map(kind -> {
                     long bytes = estimate(kind, segment, shared);
@@ -75,7 +80,7 @@ public record RunPolicy(
     }
 
     /** The merges that are due, lowest level first: at most one for each kind and level, of the oldest runs there. */
-    public List<SizedRun> merges(Catalog catalog, boolean shared) {
+    public List<SizedRun> merges(Catalog catalog, boolean shared, boolean byContent) {
         List<SizedRun> merges = new ArrayList<>();
         for (int level = 0; level < HIGHEST_LEVEL; level++) {
             for (RunKind kind : RunKind.values()) {
@@ -84,8 +89,11 @@ public record RunPolicy(
                     SortedRun last = inputs.getLast().run();
                     long bytes = inputs.stream().mapToLong(SizedRun::bytes).sum();
                     int bits = partBits(kind, bytes, shared);
+                    long mark = byContent
+                            ? fold(inputs.stream().mapToLong(each -> each.run().mark()))
+                            : last.mark();
                     SortedRun merged =
-                            new SortedRun(kind, inputs.getFirst().run().first(), last.last(), last.mark(), bits);
+                            new SortedRun(kind, inputs.getFirst().run().first(), last.last(), mark, bits);
                     merges.add(new SizedRun(merged, level + 1, bytes));
                 }
             }
@@ -107,6 +115,10 @@ public record RunPolicy(
         }
         List<SizedRun> oldest = candidates.subList(0, inputCount(kind));
         return kind == RunKind.BALANCES ? runs.subList(0, runs.indexOf(oldest.getLast()) + 1) : oldest;
+    }
+
+    private static long fold(LongStream words) {
+        return words.reduce(0, Shards::mix);
     }
 
     private int inputCount(RunKind kind) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Names the entries of one kind for a range of final heights. They are sorted by point, and stored as 2^partBits files,
  * the {@link Part}s, each with an equal range of points.
  *
- * @param mark a hash of the last block's hash, so that runs of two chains never share a name
+ * @param mark a hash of the blocks' digests, or in a generation of 0.5.0 of the last one's hash, so that runs of two histories never share a name
  */
 public record SortedRun(RunKind kind, long first, long last, long mark, int partBits) {
     private static final Pattern NAME =

@@ -98,7 +98,8 @@ final class BlockUploader implements WindowBlocks {
         }
     }
 
-    boolean isInArchive(BlockInfo block) throws IOException {
+    @Override
+    public boolean isInArchive(BlockInfo block) throws IOException {
         return archive.has(block, TIMEOUT);
     }
 

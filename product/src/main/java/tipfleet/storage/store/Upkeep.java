@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.storage.history.DiskBudget;
 import tipfleet.storage.history.DiskFullException;
@@ -75,6 +77,11 @@ public final class Upkeep {
                 new Task("upload", this::upload),
                 new Task("release", abandoned::step),
                 new Task("collect", history::collect));
+    }
+
+    /** Names the newest chain with which the store agrees. No catalog is published unless its generation's lease is in force. */
+    public void follow(Chain chain, BooleanSupplier leased) {
+        history.standing().follow(chain, leased);
     }
 
     /** Names the unsettled blocks that have been served, which the archive should have too. */

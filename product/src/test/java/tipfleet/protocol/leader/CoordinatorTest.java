@@ -361,6 +361,24 @@ class CoordinatorTest implements Effects {
         assertThat(log).last().isInstanceOf(Command.StartTip.class);
     }
 
+    @Test
+    void aReplicaThatLacksAnAbandonedTipWaitsOnlyWhileAPeerCanSupplyIt() {
+        serveNext();
+        second.leave();
+        ScriptedReplica restarted = new ScriptedReplica("third", 3);
+        Holdings all = first.holdings;
+        restarted.join();
+        restarted.holdings = new Holdings(all.lastFork(), all.newest(), all.orders(), false, 0);
+        restarted.renew(false);
+        assertThat(restarted.lastGrant().state()).isEqualTo(ReplicaState.CATCHING_UP);
+
+        first.holdings = new Holdings(all.lastFork(), all.newest(), all.orders(), true, 0, true);
+        first.renew(false);
+        restarted.renew(false);
+
+        assertThat(restarted.lastGrant().state()).isEqualTo(ReplicaState.SERVING);
+    }
+
     private BlockInfo serveNext() {
         publish();
         first.holdAll();

@@ -192,6 +192,7 @@ class ImportPlanTest {
         ImportPlan plan = releasing(abandoned, first, abandoned, rival);
         assertThat(plan.discard()).containsExactly(abandoned);
         assertThat(plan.holdings().complete()).isTrue();
+        assertThat(plan.holdings().released()).isTrue();
         assertThat(releasing(abandoned, first, rival).fetch()).isEmpty();
 
         BlockInfo child = chain.add(abandoned);

@@ -34,7 +34,7 @@ class RemoteSearchTest {
     private static final Segment SEGMENT = new Segment(
             List.of(new Settled(0, new BlockInfo(new BlockHeader(0, HASH, HASH, 0, 0), 1000, HASH), false)));
     private static final Catalog CATALOG =
-            Catalog.EMPTY.with(SEGMENT, SHARDS, RunPolicy.DEFAULT.cut(SEGMENT, SHARDS, true));
+            Catalog.EMPTY.with(SEGMENT, SHARDS, RunPolicy.DEFAULT.cut(SEGMENT, SHARDS, true, true));
 
     @ParameterizedTest
     @CsvSource({"false,32", "true,4"})

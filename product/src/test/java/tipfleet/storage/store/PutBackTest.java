@@ -5,23 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.Folders;
+import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.history.ArchivedCatalogs;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.RunPolicy;
+import tipfleet.storage.run.Segment;
+import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
 /** The archive is lost and a backup takes its place, or its catalog is damaged, while the replicas keep their folders. */
@@ -166,6 +175,76 @@ class PutBackTest {
             assertThat(new ArchivedBlocks(fleet.archive).has(entry.block(), Archives.TIMEOUT))
                     .isTrue();
         }
+    }
+
+    @Test
+    void aReplicaThatIsCutOffOrOfAnEarlierGenerationPublishesNothing() throws IOException {
+        fleet.stop("replica-1");
+        putBack();
+        Catalog restored = new ArchivedCatalogs(fleet.archive).read();
+        Chain own = Chain.EMPTY.inGeneration(5);
+
+        fleet.stores.get(ID).upkeep().follow(own, () -> false);
+        fleet.rest();
+        assertThat(new ArchivedCatalogs(fleet.archive).read()).isEqualTo(restored);
+
+        fleet.bucket.put(ArchiveKeys.record(6, 1, 1), new byte[1], Archives.TIMEOUT);
+        fleet.stores.get(ID).upkeep().follow(own, () -> true);
+        fleet.rest();
+        assertThat(new ArchivedCatalogs(fleet.archive).read()).isEqualTo(restored);
+
+        fleet.stores.get(ID).upkeep().follow(own.inGeneration(6), () -> true);
+        fleet.rest();
+        assertThat(new ArchivedCatalogs(fleet.archive).read().topHeight()).isGreaterThan(restored.topHeight());
+    }
+
+    @Test
+    void blocksThatTheArchiveLosesInTheMiddleOfASealingAreUploadedAgain() throws IOException {
+        fleet.stop("replica-1");
+        AtomicBoolean leased = new AtomicBoolean();
+        fleet.stores.get(ID).upkeep().follow(Chain.EMPTY.inGeneration(1), leased::get);
+        long sealed = fleet.stores.get(ID).usage().sealedHeight();
+        List<String> before = fleet.bucket.keys();
+        fleet.grow(3);
+        fleet.skippedTasks.addAll(List.of("upload", "collect"));
+        for (String key : fleet.bucket.keys()) {
+            if (!before.contains(key)) {
+                fleet.bucket.delete(key, Archives.TIMEOUT);
+            }
+        }
+
+        leased.set(true);
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).usage().sealedHeight()).isGreaterThan(sealed);
+        assertThat(fleet.log)
+                .filteredOn(entry -> !entry.abandoned() && entry.block().height() <= sealed + 3)
+                .allSatisfy(entry -> assertThat(new ArchivedBlocks(fleet.archive).has(entry.block(), Archives.TIMEOUT))
+                        .isTrue());
+    }
+
+    @Test
+    void runsOfCorrectedContentShareNoNameWithThoseOfTheLostHistory() {
+        List<Settled> lost =
+                fleet.log.stream().filter(entry -> !entry.abandoned()).limit(6).toList();
+        List<Settled> corrected = new ArrayList<>(lost);
+        BlockInfo first = lost.getFirst().block();
+        corrected.set(0, new Settled(0, new BlockInfo(first.header(), first.sizeBytes(), Stores.ORIGIN), false));
+
+        assertThat(firstAndMergedRuns(corrected)).hasSize(9).doesNotContainAnyElementsOf(firstAndMergedRuns(lost));
+    }
+
+    private static List<SortedRun> firstAndMergedRuns(List<Settled> entries) {
+        RunPolicy policy = Stores.TINY.policy();
+        Shards shards = new Shards(1);
+        Segment older = new Segment(entries.subList(0, 3));
+        Segment newer = new Segment(entries.subList(3, 6));
+        List<SizedRun> first = policy.cut(older, shards, false, true);
+        Catalog both =
+                Catalog.EMPTY.with(older, shards, first).with(newer, shards, policy.cut(newer, shards, false, true));
+        return Stream.concat(first.stream(), policy.merges(both, false, true).stream())
+                .map(SizedRun::run)
+                .toList();
     }
 
     private void putBack() throws IOException {

@@ -202,7 +202,7 @@ class RoomTest {
                 .toList();
         long historyBytes = 77_000_000;
 
-        assertThat(RunPolicy.DEFAULT.cut(new Segment(entries), new Shards(1), false))
+        assertThat(RunPolicy.DEFAULT.cut(new Segment(entries), new Shards(1), false, true))
                 .filteredOn(each -> each.run().kind() == RunKind.HISTORY)
                 .allMatch(each -> historyBytes / each.run().partCount() < RunPolicy.DEFAULT.partBytes());
     }
