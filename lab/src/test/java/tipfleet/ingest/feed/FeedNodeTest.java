@@ -340,20 +340,16 @@ class FeedNodeTest {
     @Test
     void publishersThatVanishInMidPostDoNotKeepTheFeedBusy() throws Exception {
         Block second = blocks.child(first, 1);
-        byte[] begun =
-                "POST /v1/blocks HTTP/1.1\r\nHost: feed\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n{"
-                        .formatted(network.credentials().secret())
-                        .getBytes(UTF_8);
+        String begun = String.join("\r\n", "POST /v1/blocks HTTP/1.1", "Host: feed", "Authorization: Bearer " + network.credentials().secret(),
+                "Content-Length: 9", "Expect: 100-continue", "", "");
         try (Resources silent = new Resources()) {
-            // Each request takes at least 1 MB of the 64 that there are.
+            // Each request takes at least 1 MB of the 64 that there are, and is asked for its body once it has that.
             for (int i = 0; i < 64; i++) {
-                silent.add(new Socket(url.getHost(), url.getPort()))
-                        .getOutputStream()
-                        .write(begun);
+                Socket socket = silent.add(new Socket(url.getHost(), url.getPort()));
+                socket.getOutputStream().write(begun.getBytes(UTF_8));
+                assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
             }
-            await().atMost(EVENTUALLY)
-                    .untilAsserted(() ->
-                            assertThatThrownBy(() -> client.publish(first)).hasMessageContaining("feed_busy"));
+            assertThatThrownBy(() -> client.publish(first)).hasMessageContaining("feed_busy");
 
             assertThat(new FeedClient(api, url, EVENTUALLY).publish(second).status())
                     .isEqualTo(Receipt.Status.ACCEPTED);
