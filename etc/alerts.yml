@@ -62,7 +62,7 @@ groups:
         for: 20s
         labels: {severity: page}
         annotations:
-          summary: The archive has stored no record of the tip for {{ $value | humanizeDuration }}.
+          summary: The archive has stored no record of the tip for {{ $value | humanizeDuration }}. A new block waits for it if no replica can vouch for its hash.
 
       - alert: TipfleetForkTooDeep
         expr: max(tipfleet_fleet_fork_too_deep) == 1

@@ -7,7 +7,7 @@ answered 202 and lost its disk. The tip stayed below the block, which was listed
 a block, since the tip needs two copies, and its publisher must keep it until it is served. `?wait=tip` is the answer that
 outlasts a disk.
 
-**Fix.** `publish` was the one shipped publisher that never read `missing`. It now keeps each block in a temporary file until it
+**Fix.** `publish` was the one shipped publisher that never read `missing`. It now keeps each block until it
 is served, reads `missing` four times a second, and posts those blocks again. It does so on its own thread, since the main one may
 be waiting for room behind the missing block.
 

@@ -6,8 +6,8 @@ and then A was posted with `after=B`. B stayed the tip, and no answer said that 
 **What stays.** No block is the tip twice. Clients compare tips by their blocks, so going back to A could not be told from an
 older answer. The tip returns to A's branch with that branch's next new block.
 
-**Fix.** Such a post now raises `Ledger-Lost` and the alarm. No late repeat can do that, since the block that its `after` names is
-never the head again. A new block ends the alarm, and so does a post of the head with `after` set to itself.
+**Fix.** Such a post, with `current=true`, now raises `Ledger-Lost` and the alarm. A new block ends the alarm, and so does such a post
+of the head itself. At first [`after` alone said so](bug-feed3-old-publish-replay-says-ledger-lost.md).
 
 At first the feed answered for a settled block by itself, so a return to one raised nothing. A model that tested the clients found
 that. The feed now passes such a post on to the log.

@@ -1,6 +1,5 @@
 package tipfleet.cli;
 
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -10,13 +9,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tipfleet.ingest.publish.BlockPipe;
 import tipfleet.ingest.publish.BranchEnd;
 import tipfleet.ingest.publish.FeedClient;
 import tipfleet.ingest.publish.Receipt;
@@ -29,39 +28,12 @@ import tipfleet.storage.blockjson.MalformedBlockException;
 
 @Command(name = "publish", description = "Post blocks, written as JSON, to the feed.")
 final class PublishCommand implements Callable<Integer> {
-    /** No more input is on its way if the reader has waited for it this long. */
-    private static final Duration DRY = Duration.ofMillis(20);
-
     private sealed interface Input {
         record Next(BlockJson.Exported block) implements Input {}
 
         record End() implements Input {}
 
         record Broken(Exception cause) implements Input {}
-    }
-
-    /** Tells a reader that waits for its producer from one that is busy with a large block. */
-    private static final class WatchedInput extends FilterInputStream {
-        private volatile @Nullable Long waitingSinceNanos;
-
-        WatchedInput(InputStream in) {
-            super(in);
-        }
-
-        @Override
-        public int read(byte[] buffer, int offset, int length) throws IOException {
-            waitingSinceNanos = System.nanoTime();
-            try {
-                return in.read(buffer, offset, length);
-            } finally {
-                waitingSinceNanos = null;
-            }
-        }
-
-        boolean isDry() {
-            Long since = waitingSinceNanos;
-            return since != null && System.nanoTime() - since >= DRY.toNanos();
-        }
     }
 
     @Spec
@@ -96,21 +68,21 @@ final class PublishCommand implements Callable<Integer> {
                 InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file);
                 StreamPublisher publisher =
                         new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print)) {
-            publishAll(new WatchedInput(in), publisher);
+            publishAll(new BlockPipe(in), publisher);
             return awaitTip && print(publisher.awaitTip()) != Receipt.Status.TIP ? 1 : 0;
         }
     }
 
-    private void publishAll(WatchedInput in, StreamPublisher publisher) throws IOException, InterruptedException {
+    private void publishAll(BlockPipe in, StreamPublisher publisher) throws IOException, InterruptedException {
         BlockingQueue<Input> inputs = new SynchronousQueue<>();
         Thread reader = Thread.ofPlatform().name("reader").daemon().start(() -> read(in, inputs));
-        long pauseNanos = Files.isRegularFile(file) ? Long.MAX_VALUE : DRY.toNanos();
+        long pauseNanos = Files.isRegularFile(file) ? Long.MAX_VALUE : BlockPipe.DRY.toNanos();
         BranchEnd end = new BranchEnd();
         try {
             for (int blocks = 0; ; ) {
                 switch (inputs.poll(pauseNanos, TimeUnit.NANOSECONDS)) {
                     case null -> {
-                        if (in.isDry() && end.isReached(System.nanoTime())) {
+                        if (in.isDry(System.nanoTime()) && end.isReached(System.nanoTime())) {
                             publisher.finishBranch();
                         }
                     }
@@ -143,10 +115,10 @@ final class PublishCommand implements Callable<Integer> {
         }
     }
 
-    private static void read(InputStream in, BlockingQueue<Input> inputs) {
+    private static void read(BlockPipe in, BlockingQueue<Input> inputs) {
         try {
             try {
-                BlockJson.readEach(in, block -> inputs.put(new Input.Next(block)));
+                in.readEach(block -> inputs.put(new Input.Next(block)));
                 inputs.put(new Input.End());
             } catch (IOException | RuntimeException e) {
                 inputs.put(new Input.Broken(e));

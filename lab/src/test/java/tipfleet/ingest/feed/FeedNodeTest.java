@@ -3,6 +3,7 @@ package tipfleet.ingest.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayInputStream;
@@ -160,6 +161,8 @@ class FeedNodeTest {
     void malformedParametersAreNamed() throws Exception {
         byte[] child = json(blocks.child(first, 1));
         Map.of(
+                        "current=true",
+                        "current:",
                         "heda=false",
                         "heda:",
                         "head=true&head=false",
@@ -340,14 +343,23 @@ class FeedNodeTest {
     @Test
     void publishersThatVanishInMidPostDoNotKeepTheFeedBusy() throws Exception {
         Block second = blocks.child(first, 1);
-        String begun = String.join("\r\n", "POST /v1/blocks HTTP/1.1", "Host: feed", "Authorization: Bearer " + network.credentials().secret(),
-                "Content-Length: 9", "Expect: 100-continue", "", "");
+        String begun = String.join(
+                "\r\n",
+                "POST /v1/blocks HTTP/1.1",
+                "Host: feed",
+                "Authorization: Bearer " + network.credentials().secret(),
+                "Content-Length: 9",
+                "Expect: 100-continue",
+                "",
+                "");
         try (Resources silent = new Resources()) {
             // Each request takes at least 1 MB of the 64 that there are, and is asked for its body once it has that.
             for (int i = 0; i < 64; i++) {
                 Socket socket = silent.add(new Socket(url.getHost(), url.getPort()));
                 socket.getOutputStream().write(begun.getBytes(UTF_8));
-                assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .isEqualTo("HTTP/1.1 100");
             }
             assertThatThrownBy(() -> client.publish(first)).hasMessageContaining("feed_busy");
 
@@ -448,6 +460,17 @@ class FeedNodeTest {
                 new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
 
         assertThatThrownBy(() -> client.publish(reused)).hasMessageContaining("replicas_away");
+    }
+
+    @Test
+    void aNewBlockIsTakenThoughTheArchiveIsAwayAndNoReplicaHasAllOfHistory() throws Exception {
+        Block next = blocks.child(serve(80).getLast(), 1);
+        bucket.setAway(true);
+        coordinator.replicaKnowsHistory = false;
+
+        Throwable refusal = catchThrowable(() -> client.publish(next));
+
+        KnownIssue.shows(() -> assertThat(refusal).isNull());
     }
 
     @Test
@@ -628,7 +651,7 @@ class FeedNodeTest {
         assertThat(client.publish(left).status()).isEqualTo(Receipt.Status.ABANDONED);
         assertThat(coordinator.alarms).hasValue(0);
 
-        assertThat(client.publish(left, Placement.HEAD.onlyAfter(head.hash())).status())
+        assertThat(client.publish(left, Placement.inPlaceOf(head.hash())).status())
                 .isEqualTo(Receipt.Status.ABANDONED);
 
         assertThat(coordinator.alarms).hasValue(1);

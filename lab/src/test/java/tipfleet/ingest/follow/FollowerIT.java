@@ -269,7 +269,7 @@ class FollowerIT {
         // This ends the alarm, as the loss of the coordinators' disks would.
         proxy.status = () -> 503;
         await().atMost(Child.PATIENCE).until(() -> {
-            feed.publish(head, Placement.HEAD.onlyAfter(head.hash()));
+            feed.publish(head, Placement.inPlaceOf(head.hash()));
             return !answers().ledgerLost();
         });
         proxy.status = () -> 200;

@@ -288,6 +288,8 @@ final class Spool {
     private void found(BlockInfo block) {
         Entry entry = entry(block);
         entry.durable = true;
+        // The last process may have taken it to mend the archive.
+        entry.postedAgain = true;
         doubt(entry);
     }
 

@@ -50,7 +50,7 @@ final class DeadHeadAlarm {
         // Before the post, which may work though it seems to fail.
         last = new Report(head, block, System.nanoTime());
         try {
-            feed.publish(block, Placement.HEAD.onlyAfter(head.hash()));
+            feed.publish(block, Placement.inPlaceOf(head.hash()));
         } catch (RefusedException e) {
             if (!EXPECTED_REFUSALS.contains(e.code())) {
                 throw e;
@@ -61,7 +61,7 @@ final class DeadHeadAlarm {
     /** A node is on the head again. */
     void end(BlockHeader head, BlockSource ofHead) throws IOException, InterruptedException {
         if (reportOn(head) != null) {
-            feed.publish(ofHead.read(), Placement.HEAD.onlyAfter(head.hash()));
+            feed.publish(ofHead.read(), Placement.inPlaceOf(head.hash()));
             last = null;
         }
     }
@@ -73,7 +73,7 @@ final class DeadHeadAlarm {
     void endInherited(BlockHeader head, BlockSource ofHead) throws InterruptedException {
         if (mayBeInherited.getAndSet(false)) {
             try {
-                feed.publish(ofHead.read(), Placement.HEAD.onlyAfter(head.hash()));
+                feed.publish(ofHead.read(), Placement.inPlaceOf(head.hash()));
             } catch (NodeException | IOException e) {
                 LOG.debug("Cannot confirm the head {}", head, e);
             }

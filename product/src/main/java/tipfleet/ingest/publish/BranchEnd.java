@@ -10,7 +10,7 @@ import java.time.Duration;
  */
 public final class BranchEnd {
     private static final Duration BURST = Duration.ofMillis(500);
-    private static final Duration PAUSE = Duration.ofSeconds(3);
+    static final Duration PAUSE = Duration.ofSeconds(3);
 
     private long lastBlockNanos;
     private long outgrownNanos;

@@ -13,22 +13,22 @@ import tipfleet.runtime.net.ApiException;
 public record PostQuery(Placement placement, boolean awaitTip) {
     /** Throws the {@link ApiException} to answer with if a parameter is malformed. */
     public static PostQuery of(ApiCall call) {
-        call.allowOnlyParameters("head", "after", "safe", "finalized", "stateFrom", "wait");
+        call.allowOnlyParameters("head", "after", "safe", "finalized", "stateFrom", "wait", "current");
         String wait = call.parameter("wait");
         if (wait != null && !wait.equals("tip")) {
             throw ApiException.badRequest("wait: the only value is tip");
         }
-        String head = call.parameter("head");
-        if (head != null && !head.equals("true") && !head.equals("false")) {
-            throw ApiException.badRequest("head: expected true or false");
+        boolean staged = Boolean.FALSE.equals(optional(call, "head", PostQuery::truth));
+        boolean current = Boolean.TRUE.equals(optional(call, "current", PostQuery::truth));
+        if (current && (staged || call.parameter("after") == null)) {
+            throw ApiException.badRequest("current: it needs after, and cannot go with head=false");
         }
         Long stateFrom = optional(call, "stateFrom", PostQuery::height);
         Finality marks = new Finality(
                 optional(call, "safe", PostQuery::height),
                 optional(call, "finalized", PostQuery::height),
                 stateFrom == null ? 0 : stateFrom);
-        return new PostQuery(
-                new Placement("false".equals(head), optional(call, "after", Hash::parse), marks), wait != null);
+        return new PostQuery(new Placement(staged, optional(call, "after", Hash::parse), marks, current), wait != null);
     }
 
     String path() {
@@ -36,6 +36,7 @@ public record PostQuery(Placement placement, boolean awaitTip) {
         Finality marks = placement.finality();
         add(path, "head", placement.staged() ? "false" : null);
         add(path, "after", placement.after());
+        add(path, "current", placement.current() ? "true" : null);
         add(path, "safe", marks.safe());
         add(path, "finalized", marks.finalized());
         add(path, "stateFrom", marks.stateFrom() == 0 ? null : marks.stateFrom());
@@ -51,6 +52,13 @@ public record PostQuery(Placement placement, boolean awaitTip) {
 
     private static <T> @Nullable T optional(ApiCall call, String name, Function<String, T> parse) {
         return call.parameter(name) == null ? null : call.parameter(name, parse);
+    }
+
+    private static boolean truth(String text) {
+        if (!text.equals("true") && !text.equals("false")) {
+            throw new IllegalArgumentException("expected true or false");
+        }
+        return text.equals("true");
     }
 
     private static long height(String text) {

@@ -64,7 +64,6 @@ public final class StreamPublisher implements AutoCloseable {
         unserved.dropServed(ledger);
         Finality marks = new Finality(null, null, stateFrom);
         if (stageOnly || !canBecomeHead(block.header(), ledger)) {
-            // As the head, and after the present one, a spent block would say that the ledger has returned to it.
             Receipt receipt = post(block.header(), lastJson, Placement.STAGED.with(marks));
             if (stageOnly || receipt.status() != Receipt.Status.STAGED) {
                 receipts.accept(receipt);

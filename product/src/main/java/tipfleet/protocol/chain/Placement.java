@@ -9,13 +9,23 @@ import tipfleet.protocol.ledger.Hash;
  * @param staged true to store and spread the block without making it the head
  * @param after the head that the block may replace; null for any
  * @param finality the marks that were given. The others are the parent's
+ * @param current the publisher's word that the ledger stands on this block now, even if it is spent
  */
-public record Placement(boolean staged, @Nullable Hash after, Finality finality) {
+public record Placement(boolean staged, @Nullable Hash after, Finality finality, boolean current) {
     public static final Placement HEAD = new Placement(false, null, Finality.NONE);
     public static final Placement STAGED = new Placement(true, null, Finality.NONE);
 
+    public Placement(boolean staged, @Nullable Hash after, Finality finality) {
+        this(staged, after, finality, false);
+    }
+
+    /** Says that the ledger stands on the block, where the fleet has that head. */
+    public static Placement inPlaceOf(Hash head) {
+        return new Placement(false, head, Finality.NONE, true);
+    }
+
     public Placement onlyAfter(@Nullable Hash head) {
-        return new Placement(staged, head, finality);
+        return new Placement(staged, head, finality, current);
     }
 
     /** How to post the blocks below this one, when a branch is posted whole. Safe and finalized come only with the last. */
@@ -24,6 +34,6 @@ public record Placement(boolean staged, @Nullable Hash after, Finality finality)
     }
 
     public Placement with(Finality marks) {
-        return new Placement(staged, after, marks);
+        return new Placement(staged, after, marks, current);
     }
 }

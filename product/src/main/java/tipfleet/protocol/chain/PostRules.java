@@ -75,9 +75,8 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
     }
 
     /**
-     * Whether the post of a known block says that the ledger has left the head for it. No late repeat can: a block that
-     * was the head when the first post worked is never the head again. The tip cannot follow, since no block is the tip
-     * twice.
+     * Whether the post of a known block says that the ledger has left the head for it. The tip cannot follow, since no block
+     * is the tip twice.
      */
     public boolean isReturn(Chain chain, BlockInfo block, Placement placement) {
         boolean onHeadsBranch = chain.headBranch().stream()
@@ -105,9 +104,12 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
         return edition > 0 && namesHead(chain, placement) && chain.isHead(block.hash());
     }
 
-    /** Whether the post asks to replace the present head. */
+    /** Whether the post says where the ledger stands, and names the present head, so that it is no late repeat. */
     public static boolean namesHead(Chain chain, Placement placement) {
-        return !placement.staged() && placement.after() != null && chain.isHead(placement.after());
+        return placement.current()
+                && !placement.staged()
+                && placement.after() != null
+                && chain.isHead(placement.after());
     }
 
     /** A dropped block that asks for nothing new is a late repeat. Any other post on its branch is a fork. */

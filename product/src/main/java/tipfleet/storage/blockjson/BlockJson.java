@@ -68,14 +68,19 @@ public final class BlockJson {
     /** Takes blocks as they are read. */
     public interface BlockConsumer {
         void accept(Exported block) throws IOException, InterruptedException;
+
+        /** The first byte of a block has come. */
+        default void begins() {}
     }
 
     /** Reads any number of blocks that follow each other, such as one to a line, holding one at a time. */
     public static void readEach(InputStream in, BlockConsumer consumer) throws IOException, InterruptedException {
+        Function<JsonParser, Exported> reader = json -> {
+            consumer.begins();
+            return BlockReader.readExported(json);
+        };
         try (JsonValues values = new JsonValues(in)) {
-            for (Exported block = values.next(BlockReader::readExported);
-                    block != null;
-                    block = values.next(BlockReader::readExported)) {
+            for (Exported block = values.next(reader); block != null; block = values.next(reader)) {
                 consumer.accept(block);
             }
         }

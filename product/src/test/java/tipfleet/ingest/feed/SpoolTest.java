@@ -111,6 +111,13 @@ class SpoolTest {
     }
 
     @Test
+    void afterARestartAServedFileIsComparedWithTheArchivesCopy() throws IOException {
+        chain.serve(block);
+
+        assertThat(open(directory).sweep(chain.get())).containsExactly(new Due(block, Duty.MEND));
+    }
+
+    @Test
     void aFileOfTheLastReleaseIsFoundByItsDigest() throws IOException {
         Files.move(spool.path(block), directory.resolve(block.digest() + ".block"));
         Spool upgraded = open(directory);

@@ -154,7 +154,9 @@ class PostHistoryTest {
         BlockInfo first = serveLine(1).getFirst();
         BlockInfo left = serve(blocks.childOf(first), Placement.HEAD.onlyAfter(first.hash()));
         BlockInfo head = serve(blocks.childOf(first), Placement.HEAD.onlyAfter(left.hash()));
-        Placement fromHead = Placement.HEAD.onlyAfter(head.hash());
+        Placement fromHead = Placement.inPlaceOf(head.hash());
+        post(left, Placement.HEAD.onlyAfter(head.hash()));
+        post(left, Placement.inPlaceOf(first.hash()));
         post(left, Placement.HEAD.onlyAfter(first.hash()));
         post(left, Placement.HEAD);
         post(left, Placement.STAGED.onlyAfter(head.hash()));
@@ -171,7 +173,7 @@ class PostHistoryTest {
 
     @Test
     void aBranchWithoutTheFirstBlockRaisesTheAlarmOnlyIfItIsToReplaceTheHead() {
-        Placement fromHead = Placement.HEAD.onlyAfter(serveLine(3).getLast().hash());
+        Placement fromHead = Placement.inPlaceOf(serveLine(3).getLast().hash());
         BlockInfo childOfRival = blocks.childOf(blocks.block(10, ZERO));
         post(childOfRival, Placement.HEAD);
         post(blocks.childOf(childOfRival), fromHead);
@@ -188,7 +190,7 @@ class PostHistoryTest {
         BlockInfo left = serve(blocks.childOf(first), Placement.HEAD);
         BlockInfo head = serve(blocks.childOf(first), Placement.HEAD);
 
-        post(left, Placement.HEAD.onlyAfter(head.hash()));
+        post(left, Placement.inPlaceOf(head.hash()));
 
         KnownIssue.shows(() ->
                 assertThat(chain().successors()).extracting(Registered::block).contains(left));
