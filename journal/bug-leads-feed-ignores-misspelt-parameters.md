@@ -7,4 +7,6 @@ heights.
 
 **Fix.** An unknown or repeated parameter gets 400 before the body is read, unless its name begins with `_`.
 
+A model that tested the fix noticed that Netty's decoder drops every parameter after the 1,024th. It now takes all of them.
+
 **Test.** `FeedNodeTest.malformedParametersAreNamed`.

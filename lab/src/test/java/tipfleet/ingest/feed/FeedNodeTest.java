@@ -163,6 +163,8 @@ class FeedNodeTest {
         Map.of(
                         "current=true",
                         "current:",
+                        "_&".repeat(1_100) + "head=never",
+                        "head:",
                         "heda=false",
                         "heda:",
                         "head=true&head=false",

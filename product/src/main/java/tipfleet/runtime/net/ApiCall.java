@@ -1,5 +1,6 @@
 package tipfleet.runtime.net;
 
+import java.nio.charset.StandardCharsets;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -36,7 +37,8 @@ public final class ApiCall {
     ApiCall(ServedConnection connection, HttpRequest request) {
         this.connection = connection;
         this.request = request;
-        target = new QueryStringDecoder(request.uri().replaceFirst("^https?://[^/?]*", ""));
+        // By default the decoder drops every parameter after the 1,024th. The length of the request line bounds them.
+        target = new QueryStringDecoder(request.uri().replaceFirst("^https?://[^/?]*", ""), StandardCharsets.UTF_8, true, Integer.MAX_VALUE);
     }
 
     /** The decoded path segment at that place: in {@code /v1/stored/0xab}, segment 2 is the hash. */
