@@ -1,6 +1,5 @@
 package tipfleet.runtime.net;
 
-import java.nio.charset.StandardCharsets;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -16,6 +15,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -38,7 +38,8 @@ public final class ApiCall {
         this.connection = connection;
         this.request = request;
         // By default the decoder drops every parameter after the 1,024th. The length of the request line bounds them.
-        target = new QueryStringDecoder(request.uri().replaceFirst("^https?://[^/?]*", ""), StandardCharsets.UTF_8, true, Integer.MAX_VALUE);
+        target = new QueryStringDecoder(
+                request.uri().replaceFirst("^https?://[^/?]*", ""), StandardCharsets.UTF_8, true, Integer.MAX_VALUE);
     }
 
     /** The decoded path segment at that place: in {@code /v1/stored/0xab}, segment 2 is the hash. */
