@@ -59,7 +59,7 @@ public record Chain(
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
     static final int MAX_DEAD_BLOCKS = 128;
 
-    /** A replica that falls further behind than this reads the settled log from a peer. */
+    /** A replica that falls further behind than this reads the settled log from a peer or the archive. */
     static final int RECENT_SETTLED = 64;
 
     /** Replicas stop importing at half this many unapplied entries, and one move of the tip settles fewer than half. */
@@ -399,7 +399,7 @@ public record Chain(
                 settled.add(new Settled(count++, entry.block(), !onBranch));
             }
         }
-        // An entry that is not sealed in the archive would be lost if every replica were wiped.
+        // The leader chooses no tip that would push out an entry which the archive's pages lack.
         int kept = Math.min(settled.size(), Math.clamp(count - move.applied(), RECENT_SETTLED, MAX_RECENT_SETTLED));
         List<Settled> recent = settled.subList(settled.size() - kept, settled.size());
         Tip moved = new Tip(
