@@ -6,6 +6,8 @@ Found by a model that tested the core. One seat ran on an earlier fleet's folder
 
 **Fix.** It takes an id only when most seats give it. A coordinator node may still take the marker's after two seconds, unless every node that has answered gives another, since the archive may be the mistyped one.
 
-**Cost.** None in service, since nothing is served without most seats. Two empty nodes beside a stray wait until it is stopped and they are restarted, and say so.
+That alone [kept out nodes whose settings named only one seat rightly](bug-core3-gateway-cannot-start-after-two-moves.md).
+
+**Cost.** Two empty nodes beside a stray wait until it is stopped and they are restarted, and say so.
 
 **Test.** `FleetIdentityTest`.

@@ -4,8 +4,8 @@ Found by a model that tested the core. All three disks went back to snapshots, a
 
 **Cause.** The founder took its own failure to mean that the archive was away, and the first name founds first.
 
-**Fix.** A founder says in its hellos that it cannot use the archive. The others then try it, with a write and a listing. If one succeeds, the founder gives up, and such nodes come first in the next turn. The founder goes on without the archive only after its peers have had 3 s to try.
+**Fix.** A founder says in its hellos that it cannot use the archive. The others then try it, with a write and a listing. If one succeeds, the founder gives up, and such nodes come first in the next turn. The founder goes on without the archive only after [each peer's try has failed](bug-core3-slow-probe-skips-archive.md).
 
-**Cost.** About 5 s more of recovery in that case. A peer whose calls take over 3 s is not waited for.
+**Cost.** About 5 s more of recovery in that case.
 
 **Test.** `RecoveryTest.aFounderThatAloneLacksTheArchiveDoesNotGoOnFromOldDisks`.

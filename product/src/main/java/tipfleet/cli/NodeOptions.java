@@ -1,6 +1,8 @@
 package tipfleet.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -91,7 +93,13 @@ public final class NodeOptions {
     /** The one archive of this process. */
     public Archive archive() {
         if (archive == null) {
-            archive = new Archive(archiveOptions.required().open(), network().fleet()::id);
+            Archive opened =
+                    new Archive(archiveOptions.required().open(), network().fleet()::id);
+            network()
+                    .fleet()
+                    .secondWith(() -> opened.marker(Duration.ofSeconds(5))
+                            .orElseThrow(() -> new IOException(opened + " has no marker")));
+            archive = opened;
         }
         return archive;
     }

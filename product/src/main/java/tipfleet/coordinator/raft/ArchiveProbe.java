@@ -12,6 +12,7 @@ final class ArchiveProbe {
 
     private final MemberContext member;
     private boolean busy;
+    private boolean tried;
     private boolean succeeded;
     private long nextAtNanos = Long.MIN_VALUE;
 
@@ -25,6 +26,7 @@ final class ArchiveProbe {
             return;
         }
         if (member.peers().recent(member.nanos()).values().stream().allMatch(peer -> peer.archiveTrouble() == null)) {
+            tried = false;
             succeeded = false;
             return;
         }
@@ -43,8 +45,14 @@ final class ArchiveProbe {
         return succeeded;
     }
 
+    /** Whether a try has ended since a peer began to have trouble. */
+    boolean hasTried() {
+        return tried;
+    }
+
     private void ended(boolean well) {
         busy = false;
+        tried = true;
         succeeded = well;
         nextAtNanos = member.nanos() + INTERVAL_NANOS;
     }

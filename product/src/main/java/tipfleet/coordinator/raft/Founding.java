@@ -41,9 +41,6 @@ final class Founding {
     /** Then another member has a turn, in case only this one is cut off from the archive. */
     private static final long ATTEMPT_NANOS = SECONDS.toNanos(20);
 
-    /** The peers try the archive only once they hear that the founder cannot use it. */
-    private static final long PROBE_NANOS = SECONDS.toNanos(3);
-
     /** If the archive has merely returned to all, the founder's own retry succeeds before then. */
     private static final long YIELD_NANOS = SECONDS.toNanos(2);
 
@@ -81,7 +78,7 @@ final class Founding {
     private @Nullable Listing listing;
     private @Nullable Progress admission;
     private @Nullable String archiveTrouble;
-    private long troubledSinceNanos;
+    private boolean lookedWithoutClaim;
     private long aloneWithoutArchiveSinceNanos;
 
     /** @param own the founder's own answer, for which it has stored the claim */
@@ -149,6 +146,10 @@ final class Founding {
         return progress instanceof Pending && now - begunNanos > limit ? new Abandoned(obstacle()) : progress;
     }
 
+    boolean hasStoredClaim() {
+        return claimStored;
+    }
+
     /** Why its last call to the archive failed, if it did. */
     @Nullable
     String archiveTrouble() {
@@ -209,9 +210,9 @@ final class Founding {
 
     private boolean mayGoOnWithoutArchive(long now) {
         if (now - begunNanos < ARCHIVE_PATIENCE_NANOS
-                || now - troubledSinceNanos < PROBE_NANOS
+                || !(claimStored || lookedWithoutClaim)
                 || archiveTrouble == null
-                || peerReachesArchive()
+                || !allPeersLackArchive()
                 || !silentMembers().isEmpty()
                 || membersWithLogs() < member.group().majority()) {
             return false;
@@ -252,7 +253,14 @@ final class Founding {
         }
         RecoveryArchive archive = member.host().archive();
         TaskThread thread = member.host().logThread();
-        if (!claimStored) {
+        if (!claimStored && gathered && archiveTrouble != null && !lookedWithoutClaim) {
+            archiveBusy = true;
+            ArchiveCall.then(
+                    archive.list(generation, newest.position()),
+                    thread,
+                    found -> looked(found.record()),
+                    _ -> looked(null));
+        } else if (!claimStored) {
             archiveBusy = true;
             ArchiveCall.then(archive.writeClaim(generation), thread, _ -> claimWritten(), this::archiveFailed);
         } else if (gathered) {
@@ -264,6 +272,13 @@ final class Founding {
     private void claimWritten() {
         claimStored = true;
         archiveReplied(null);
+    }
+
+    /** An archive that is full or read-only takes no claim, but its record may still be newer than every disk. */
+    private void looked(@Nullable Checkpoint record) {
+        lookedWithoutClaim = true;
+        consider(record, "the archive's record");
+        archiveReplied(archiveTrouble);
     }
 
     private void listed(Listing found) {
@@ -279,7 +294,6 @@ final class Founding {
 
     private void archiveReplied(@Nullable String trouble) {
         archiveBusy = false;
-        troubledSinceNanos = archiveTrouble == null ? member.nanos() : troubledSinceNanos;
         archiveTrouble = trouble;
         onArchiveReply.run();
     }
@@ -294,6 +308,15 @@ final class Founding {
     /** Then that peer must found, since every disk may be older than the archive's record. */
     private boolean peerReachesArchive() {
         return member.peers().recent(member.nanos()).values().stream().anyMatch(MemberStatus::reachesArchive);
+    }
+
+    /** A try that is still under way may yet succeed. */
+    private boolean allPeersLackArchive() {
+        Map<String, MemberStatus> peers = member.peers().recent(member.nanos());
+        return member.group().peers().stream()
+                .filter(answers::containsKey)
+                .map(peers::get)
+                .allMatch(peer -> peer != null && !peer.reachesArchive() && !peer.owesArchiveTry());
     }
 
     private long newestTerm() {

@@ -329,6 +329,7 @@ final class MemberLifecycle {
                 diskTrouble,
                 running != null ? running.archiveTrouble() : recovery == null ? null : recovery.archiveTrouble(),
                 archiveProbe.succeeded(),
+                !archiveProbe.hasTried(),
                 Release.VERSION);
     }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskTrouble why it cannot write its log, and so has stepped aside
  * @param archiveTrouble why it could not write its last record as leader, or use the archive in its last founding
  * @param reachesArchive it has just used the archive, which it tries only while a peer has trouble with it
+ * @param owesArchiveTry no such try has ended yet. Nodes of 0.5.0 make none, and give false
  * @param version its release
  */
 public record MemberStatus(
@@ -35,6 +36,7 @@ public record MemberStatus(
         @Nullable String diskTrouble,
         @Nullable String archiveTrouble,
         boolean reachesArchive,
+        boolean owesArchiveTry,
         String version) {
     public enum Role {
         /** It waits to rejoin or found, and has no log or a damaged one. */

@@ -52,6 +52,13 @@ final class Recovery {
     private @Nullable Founding founding;
     private @Nullable Seed seed;
     private int highestNumberHeard;
+
+    /**
+     * Only then is a number drawn from the date. A generation that is founded without the archive fences nobody, so it must not
+     * outrank one that a restore has begun elsewhere.
+     */
+    private boolean archiveHasAnswered;
+
     private @Nullable String lastFailure;
     private @Nullable String lastArchiveTrouble;
 
@@ -116,6 +123,7 @@ final class Recovery {
                     "it could not found generation " + founding.generation().number() + ": " + reason;
             LOG.warn("{}", lastFailure);
             lastArchiveTrouble = founding.archiveTrouble();
+            archiveHasAnswered = false;
             founding = null;
             timer.holdOffUntil(member.nanos() + TURN_OF_OTHERS_NANOS);
         }
@@ -155,6 +163,13 @@ final class Recovery {
 
     private Optional<Entrance> advance(Founding attempt) throws IOException {
         Generation generation = attempt.generation();
+        if (!archiveHasAnswered && attempt.hasStoredClaim()) {
+            archiveHasAnswered = true;
+            if (numberAbove(0) > generation.number()) {
+                claim();
+                return Optional.empty();
+            }
+        }
         switch (attempt.advance(restoring.getAsBoolean(), syncNanos())) {
             case Founding.Pending _ -> {}
             case Founding.Outbid(int number) -> claimAbove(number);
@@ -171,9 +186,8 @@ final class Recovery {
     private void claim() throws IOException {
         int highest =
                 heard().values().stream().mapToInt(MemberStatus::claim).max().orElse(0);
-        int number = Generation.numberAbove(
-                Math.max(Math.max(highest, highestNumberHeard), log.claim()),
-                member.host().calendar().instant());
+        int known = Math.max(Math.max(highest, highestNumberHeard), log.claim());
+        int number = archiveHasAnswered ? numberAbove(known) : known + 1;
         Generation generation = new Generation(number, member.host().random().nextLong());
         stopFor(generation);
         LOG.info("claiming generation {}", number);
@@ -182,9 +196,14 @@ final class Recovery {
         founding.ask();
     }
 
+    private int numberAbove(int known) {
+        return Generation.numberAbove(known, member.host().calendar().instant());
+    }
+
     private void claimed(String founder, Claim claim) throws IOException {
         Generation generation = claim.generation();
         if (generation.number() > log.claim()) {
+            archiveHasAnswered = false;
             stopFor(generation);
         }
         if (generation.equals(stoppedFor)) {

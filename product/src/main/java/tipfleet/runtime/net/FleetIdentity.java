@@ -24,11 +24,16 @@ public final class FleetIdentity {
 
     private static final Duration RETRY = Duration.ofMillis(250);
 
+    /** A process with no archive takes an id that no other node has opposed for this long. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
     private final CompletableFuture<FleetId> id = new CompletableFuture<>();
     private final List<DataDirectory> folders = new CopyOnWriteArrayList<>();
     /** The id that each coordinator node last gave, by the service and then the address that was dialled. */
     private final Map<String, Map<String, FleetId>> offers = new HashMap<>();
 
+    private long firstOfferNanos;
+    private volatile @Nullable Search marker;
     private volatile int seats = 1;
     private volatile boolean coordinator;
     private volatile boolean needsProof;
@@ -99,12 +104,38 @@ public final class FleetIdentity {
         seats = count;
     }
 
-    /** A coordinator node has given its id. One node may be dialled at several ports, but at one for each service. */
-    synchronized void offered(String service, String node, FleetId fleet) {
+    /** For a process with an archive: how to read its marker, which can second a lone coordinator node. */
+    public void secondWith(Search markerOfArchive) {
+        marker = markerOfArchive;
+    }
+
+    /**
+     * A coordinator node has given its id, as it does each time that it is dialled. It may wait for the archive. Fewer than most
+     * seats may be where the settings say, and the moves come only once the id is known.
+     */
+    void offered(String service, String node, FleetId fleet, long nowNanos) {
+        if (isCarriedBy(service, node, fleet, nowNanos) || isInMarker(fleet)) {
+            adopt(fleet);
+        }
+    }
+
+    /** One node may be dialled at several ports, but at one for each service. */
+    private synchronized boolean isCarriedBy(String service, String node, FleetId fleet, long nowNanos) {
+        firstOfferNanos = offers.isEmpty() ? nowNanos : firstOfferNanos;
         Map<String, FleetId> byNode = offers.computeIfAbsent(service, _ -> new HashMap<>());
         byNode.put(node, fleet);
-        if (Collections.frequency(byNode.values(), fleet) > seats / 2) {
-            adopt(fleet);
+        int votes = Collections.frequency(byNode.values(), fleet);
+        boolean unopposed = votes == byNode.size() && nowNanos - firstOfferNanos >= PATIENCE.toNanos();
+        return votes > seats / 2 || (unopposed && marker == null);
+    }
+
+    private boolean isInMarker(FleetId fleet) {
+        Search search = marker;
+        try {
+            return search != null && search.find().equals(fleet);
+        } catch (IOException e) {
+            LOG.debug("the archive cannot second the id of a coordinator node", e);
+            return false;
         }
     }
 

@@ -274,7 +274,8 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
             } else {
                 if (ours == NO_FLEET && isCoordinator) {
                     String node = String.valueOf(context.channel().remoteAddress());
-                    Thread.startVirtualThread(() -> network.fleet().offered(name, node, new FleetId(theirs)));
+                    Thread.startVirtualThread(
+                            () -> network.fleet().offered(name, node, new FleetId(theirs), System.nanoTime()));
                 }
                 context.close();
             }

@@ -150,7 +150,7 @@ class RecoveryTest {
         cluster.run(100);
         cluster.awaitProgress(FOUNDING_MILLIS);
         assertThat(generationOfLeader(cluster)).isGreaterThan(first);
-        assertThat(cluster.archive.claims()).hasSize(2);
+        assertThat(cluster.archive.foundings()).isEqualTo(2);
     }
 
     @ParameterizedTest
@@ -204,7 +204,7 @@ class RecoveryTest {
         // The leader may now hand over to a member that reaches all the others.
         cluster.drop = (from, to, message) -> false;
         cluster.awaitProgress(2000);
-        assertThat(cluster.archive.claims()).hasSize(1);
+        assertThat(cluster.archive.foundings()).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -414,7 +414,7 @@ class RecoveryTest {
 
         cluster.await("it votes", 3000 + FOUNDING_MILLIS, restarted::votes);
         cluster.run(30_000);
-        assertThat(cluster.archive.claims()).hasSize(2);
+        assertThat(cluster.archive.foundings()).isEqualTo(2);
     }
 
     @Test
@@ -426,6 +426,34 @@ class RecoveryTest {
         cluster.run(2000);
 
         assertThat(hung.member().leader()).isEmpty();
+    }
+
+    @Test
+    void theRecordInAnArchiveThatTakesNoWritesMakesUpForOldDisks() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.allowOldDisks();
+        List<byte[]> early = disks(cluster);
+        cluster.run(2000);
+        cluster.archive.readOnly = true;
+
+        restartAll(cluster, early);
+
+        cluster.awaitProgress(15_000);
+    }
+
+    @Test
+    void aFounderThatLacksTheArchiveWaitsForPeersThatReachItSlowly() {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.allowOldDisks();
+        List<byte[]> early = disks(cluster);
+        cluster.run(2000);
+        cluster.machines.getFirst().loseTheArchive();
+        cluster.archive.longestCallNanos = millis(200_000);
+
+        restartAll(cluster, early);
+        cluster.run(15_000);
+
+        assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
     }
 
     @Test

@@ -40,13 +40,43 @@ class RivalsTest {
     }
 
     @Test
+    void oldHostsThatFoundWithoutTheArchiveNeverOutrankTheRestoredFleet() {
+        cluster.allowOldDisks();
+        cluster.history.hasRivals = true;
+        List<SimulatedMachine> old = List.of(a, b, c);
+        List<SimulatedMachine> restored = old.stream().map(cluster::addTwinOf).toList();
+        cluster.drop = (from, to, message) -> old.contains(from) != old.contains(to);
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(10_000);
+        restored.forEach(SimulatedMachine::start);
+        restored.getFirst().member().restore();
+        cluster.awaitProgress(7500);
+        cluster.run(1000);
+        long served = restored.getFirst().client().state;
+
+        cluster.archive.away = true;
+        old.forEach(SimulatedMachine::start);
+        cluster.await("the old hosts run", 15_000, a::votes);
+        cluster.run(1000);
+        cluster.archive.away = false;
+        cluster.run(1000);
+        cluster.machines.forEach(SimulatedMachine::crash);
+        restored.forEach(SimulatedMachine::start);
+        cluster.run(100);
+        cluster.awaitProgress(10_000);
+
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
+    }
+
+    @Test
     void aClaimThatNoMajorityAnswersStaysOutOfTheArchive() {
         cluster.drop = (from, to, message) -> message instanceof PeerMessage.Stopped;
         cluster.machines.forEach(SimulatedMachine::crash);
         cluster.machines.forEach(SimulatedMachine::start);
         cluster.run(10_000);
 
-        assertThat(cluster.archive.claims()).hasSize(1);
+        assertThat(cluster.archive.foundings()).isEqualTo(1);
     }
 
     @Test

@@ -15,6 +15,7 @@ public class SimulatedArchive implements RecoveryArchive {
     private static final long LATEST_WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     boolean away;
+    boolean readOnly;
     long longestCallNanos = TimeUnit.MILLISECONDS.toNanos(5);
     /** Plants the bug "the founder does not read the records". */
     boolean hidesRecords;
@@ -42,7 +43,9 @@ public class SimulatedArchive implements RecoveryArchive {
 
     @Override
     public CompletableFuture<?> writeClaim(Generation claim) {
-        return call(() -> claims.add(claim));
+        return readOnly
+                ? CompletableFuture.failedFuture(new IOException("the archive is read-only"))
+                : call(() -> claims.add(claim));
     }
 
     @Override
@@ -53,8 +56,9 @@ public class SimulatedArchive implements RecoveryArchive {
         });
     }
 
-    Set<Generation> claims() {
-        return claims;
+    /** A founder that reaches the archive claims twice, and only the second number is the date. */
+    long foundings() {
+        return (claims.size() + 1L) / 2;
     }
 
     /** Returns the restore of a copy that is made now. */

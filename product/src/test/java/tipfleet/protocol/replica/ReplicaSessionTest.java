@@ -28,6 +28,7 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.replica.Confirmation.Refusal;
 import tipfleet.protocol.roster.ReplicaAddresses;
 import tipfleet.protocol.roster.Roster;
+import tipfleet.testing.KnownIssue;
 
 /** The session against a scripted leader, whose clock is an hour ahead. */
 class ReplicaSessionTest implements SessionEffects {
@@ -279,6 +280,19 @@ class ReplicaSessionTest implements SessionEffects {
 
         assertThat(decisions).containsExactly(new Confirmation.Confirmed(first));
         assertThat(standing.isReady(now)).isTrue();
+    }
+
+    @Test
+    void itDoesSoTooIfTheChoiceIsAFork() {
+        startedTip = chooseNext();
+        servedEpoch = startedTip.epoch();
+        chain.serve(chain.add(first.block()));
+        start(StampedChain.EMPTY);
+        grant(1);
+
+        read(startedTip);
+
+        KnownIssue.shows(() -> assertThat(decisions).containsExactly(new Confirmation.Confirmed(startedTip)));
     }
 
     @Test
