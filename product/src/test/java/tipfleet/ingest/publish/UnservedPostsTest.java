@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.Credentials;
+import tipfleet.testing.KnownIssue;
 
 class UnservedPostsTest {
     private static final byte[] JSON = {1, 2, 3};
@@ -28,6 +30,18 @@ class UnservedPostsTest {
     @Test
     void aFolderThatCannotBeWrittenStopsNothing() throws Exception {
         assertThat(keepTwoWithHeapForOne(folder.resolve("absent"))).isNull();
+    }
+
+    @Test
+    void aServedBlockCanStillBePostedAgainIfEveryCopyIsLost() throws Exception {
+        try (ApiClient api = new ApiClient(Credentials.generate());
+                UnservedPosts posts = new UnservedPosts(new FeedClient(api, URI.create("http://127.0.0.1:0")))) {
+            posts.keep(FIRST, JSON);
+            posts.dropServed(new LedgerView(FIRST, FIRST, 0, 0, null, null, List.of(FIRST), List.of(), List.of()));
+            byte[] kept = posts.read(FIRST.hash());
+
+            KnownIssue.shows(() -> assertThat(kept).isEqualTo(JSON));
+        }
     }
 
     /** Returns what is kept of the second. */
