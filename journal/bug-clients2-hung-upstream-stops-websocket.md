@@ -4,8 +4,8 @@ Found by a model that tested the clients. Three calls of `eth_gasPrice` held up 
 
 **Cause.** A socket had one queue for calls and subscriptions' turns.
 
-**Fix.** Calls that may need the node have a lane of their own, eight at once. One that sends a transaction runs alone in it, so the
-node still gets a client's sends in order. With 64 waiting there the socket is not read, but its subscriptions go on.
+**Fix.** Calls that may need the node have a lane of their own, and run one at a time in it. With 16 KiB waiting there the socket is
+not read, but its subscriptions go on. The first version ran eight at once, and [had four faults](bug-clients4-node-lane.md).
 
 **Cost.** On a gateway with `--upstream`, a socket's replies may come in another order than its calls, as JSON-RPC allows.
 

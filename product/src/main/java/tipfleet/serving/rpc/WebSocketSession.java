@@ -176,7 +176,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void readIfRoom() {
-        channel.config().setAutoRead(closing || (queuedMessages == 0 && !nodeLane.isFull()));
+        boolean laneIsFull = nodeLane.hasWaiting() && messageBytes > SocketMemory.FREE_MESSAGE_BYTES;
+        channel.config().setAutoRead(closing || (queuedMessages == 0 && !laneIsFull));
     }
 
     private void releaseMessages(long weight) {
@@ -217,10 +218,19 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             }
         }
         if (backend.mayWaitForNode(body)) {
-            nodeLane.add(backend.maySend(body), () -> call(body, () -> leaveLane(body)));
+            nodeLane.add(() -> callInLane(body));
             done();
         } else {
             call(body, answered);
+        }
+    }
+
+    /** One that began during a stop might be cut off, and its client could not tell whether the node took it. */
+    private void callInLane(byte[] body) {
+        if (draining) {
+            refuse(body, Refusals.STOPPING, () -> leaveLane(body));
+        } else {
+            call(body, () -> leaveLane(body));
         }
     }
 

@@ -82,7 +82,7 @@ public final class Upstream implements AutoCloseable {
 
         @Override
         public boolean mayWaitForNode(byte[] body) {
-            return UpstreamMethods.mayNeedNode(body);
+            return UpstreamMethods.mayWaitForNode(body);
         }
 
         @Override

@@ -54,6 +54,12 @@ final class UpstreamMethods {
         return TELLTALES.stream().anyMatch(text::contains);
     }
 
+    /** The same, but for look-ups of transactions. The replicas answer most of those, and the node's pool gets only a second. */
+    static boolean mayWaitForNode(byte[] body) {
+        String text = new String(body, ISO_8859_1);
+        return TELLTALES.stream().anyMatch(word -> !word.equals(BY_HASH) && text.contains(word));
+    }
+
     static Destination of(String method, JsonNode params) {
         Integer place = PINNED.getOrDefault(method, LOCAL_UNLESS_PENDING.get(method));
         boolean pending = place != null && params.path(place).stringValue("").equals(PENDING);

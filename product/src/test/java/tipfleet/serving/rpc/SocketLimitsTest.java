@@ -140,13 +140,41 @@ class SocketLimitsTest {
         String send = frame(TEXT, CALL.replace("blockNumber", "sendRawTransaction"));
 
         socket.writeInbound(buffer(read + read + send + send + frame(TEXT, CALL)));
-        assertThat(asked).as("both reads and the replicas' call").hasSize(3);
+        assertThat(asked).as("the first read and the replicas' call").hasSize(2);
 
-        for (int[] answeredAndAsked : new int[][] {{0, 3}, {1, 4}, {3, 5}}) {
+        for (int[] answeredAndAsked : new int[][] {{0, 3}, {2, 4}, {3, 5}}) {
             asked.get(answeredAndAsked[0]).answered(null, new Answer(Status.OK, UTF_8.encode("1")));
             socket.runPendingTasks();
             assertThat(asked).hasSize(answeredAndAsked[1]);
         }
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
+    void aSocketIsNotReadWhileALargeCallWaitsForTheNode() {
+        EmbeddedChannel socket = embedded();
+        String large = frame(TEXT, CALL.replace("blockNumber", "estimateGas") + " ".repeat(120_000));
+
+        socket.writeInbound(buffer(large + large));
+
+        assertThat(socket.config().isAutoRead()).isFalse();
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
+    void aStopRefusesTheSendsThatHaveNotBegun() {
+        EmbeddedChannel socket = embedded();
+        socket.writeInbound(buffer(
+                frame(TEXT, CALL.replace("blockNumber", "sendRawTransaction")).repeat(2)));
+        socket.pipeline().fireUserEventTriggered(Upgrade.Event.DRAINING);
+
+        asked.getFirst().answered(null, new Answer(Status.OK, UTF_8.encode("1")));
+        socket.runPendingTasks();
+
+        assertThat(asked).hasSize(1);
+        assertThat(socket.outboundMessages().stream().map(bytes -> ((ByteBuf) bytes).toString(ISO_8859_1)))
+                .anyMatch(sent -> sent.contains("-32005"))
+                .anyMatch(sent -> sent.contains("this server is stopping"));
         socket.finishAndReleaseAll();
     }
 
@@ -186,11 +214,6 @@ class SocketLimitsTest {
             @Override
             public boolean mayWaitForNode(byte[] body) {
                 return !new String(body, UTF_8).contains("eth_blockNumber");
-            }
-
-            @Override
-            public boolean maySend(byte[] body) {
-                return new String(body, UTF_8).contains("send");
             }
 
             @Override

@@ -148,6 +148,14 @@ class SplitRequestTest {
                 .hasMessageContaining("eth_getBlockByHash");
     }
 
+    @Test
+    void aLookUpOfATransactionDoesNotCountAsWaitingForTheNode() {
+        assertThat(UpstreamMethods.mayWaitForNode("eth_getTransactionByHash".getBytes(UTF_8)))
+                .isFalse();
+        assertThat(UpstreamMethods.mayWaitForNode("eth_gasPrice".getBytes(UTF_8)))
+                .isTrue();
+    }
+
     private JsonNode after(long millis, JsonNode result) {
         calls.incrementAndGet();
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
