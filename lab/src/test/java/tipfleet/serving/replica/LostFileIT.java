@@ -51,7 +51,7 @@ class LostFileIT {
             Files.delete(file(replica, old));
             replica.start();
             await().atMost(PATIENCE)
-                    .untilAsserted(() -> assertThat(replica.log()).content().contains("must be fetched again"));
+                    .untilAsserted(() -> assertThat(replica.log()).content().contains("has no file here"));
 
             assertThat(feed.publishAndAwaitTip(blocks.child(head, 1)).status()).isEqualTo(Receipt.Status.TIP);
             feed.publish(old);
