@@ -55,14 +55,16 @@ final class ArchivedMoves implements AutoCloseable {
         }
     }
 
-    /** For a restore, whose nodes are where their settings say. The archive may be a copy from another site. */
+    /**
+     * For a restore, whose nodes are where their settings say. The archive may be a copy from another site. A move that says the same as
+     * the settings stays, since it is what keeps the replaced host out.
+     */
     void forgetUnknown() throws ArchiveAwayException {
-        List<String> known =
-                register.book().moves().stream().map(ArchivedMoves::key).toList();
         // An empty node may not have learnt its fleet's id yet.
         Archive marked = archive.marker(TIMEOUT).map(archive::of).orElse(archive);
         for (StoredObject object : marked.listAll(ArchiveKeys.MOVES, TIMEOUT)) {
-            if (!known.contains(object.key())) {
+            if (marked.get(object.key(), TIMEOUT).flatMap(StoredMoves::decode).orElse(List.of()).stream()
+                    .noneMatch(this::isWhereItsSeatIs)) {
                 marked.delete(object.key(), TIMEOUT);
             }
         }
@@ -71,6 +73,11 @@ final class ArchivedMoves implements AutoCloseable {
     @Override
     public void close() {
         uploader.interrupt();
+    }
+
+    private boolean isWhereItsSeatIs(Move move) {
+        return register.book().seats().contains(move.seat())
+                && register.book().endpoint(move.seat()).equals(move.endpoint());
     }
 
     private void keepUploading() {

@@ -75,6 +75,16 @@ class MovesTest {
     }
 
     @Test
+    void aRestoreKeepsAMoveThatItsSettingsAgreeWithSoTheOldHostStaysOut() throws IOException {
+        Move asInTheSettings = new Move("c", 7, register("restored").book().endpoint("c"));
+        new ArchivedMoves(archive, register("lost")).store(asInTheSettings);
+
+        new ArchivedMoves(archive, register("restored")).forgetUnknown();
+
+        assertThat(archive.listAll(ArchiveKeys.MOVES, Duration.ofSeconds(5))).hasSize(1);
+    }
+
+    @Test
     void aMoveOutranksThoseThatEveryNodeHasForgotten() throws IOException {
         Move forgotten = new Move("c", 7, MOVE.endpoint());
 
