@@ -40,23 +40,11 @@ final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Path scratch = Files.createTempDirectory("tipfleet-backup");
-        try (ObjectStore from = open(source, scratch);
-                ObjectStore to = open(copy, scratch)) {
-            return report(run(new ArchiveBackup(from, to), scratch));
-        } finally {
-            Folders.delete(scratch);
-        }
-    }
-
-    private ArchiveBackup.Result run(ArchiveBackup backup, Path scratch) throws IOException {
-        Thread onSignal = new Thread(() -> release(backup));
-        Runtime.getRuntime().addShutdownHook(onSignal);
-        try {
-            return backup.run(scratch, uploadWait);
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(onSignal);
-            release(backup);
-        }
+        scratch.toFile().deleteOnExit();
+        ArchiveBackup backup = new ArchiveBackup(open(source, scratch), open(copy, scratch));
+        // The one place that cleans up, whether the command ends by itself or by a signal.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(backup, scratch)));
+        return report(backup.run(scratch, uploadWait));
     }
 
     private int report(ArchiveBackup.Result result) {
@@ -70,11 +58,13 @@ final class BackupCommand implements Callable<Integer> {
         return result.losses() > 0 ? 1 : 0;
     }
 
-    private static void release(ArchiveBackup backup) {
+    private static void cleanUp(ArchiveBackup backup, Path scratch) {
         try {
             backup.release();
+            Folders.delete(scratch);
         } catch (IOException e) {
-            System.err.println("tipfleet: delete the object `hold` in the archive yourself: " + e.getMessage());
+            System.err.println(
+                    "tipfleet: see that the archive's object `hold`, and " + scratch + ", are gone: " + e.getMessage());
         }
     }
 

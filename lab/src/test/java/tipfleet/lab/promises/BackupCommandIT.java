@@ -100,6 +100,22 @@ class BackupCommandIT {
     }
 
     @Test
+    void aDamagedMergeOfHeadersDoesNotHideTheCopysSoundRuns() throws Exception {
+        // The copy goes back to before that merge: it has the segments' runs, and a catalog that names them.
+        Files.delete(mergedHeaders(copy));
+        Path catalogs = copy.resolve("catalogs");
+        for (String newer : sizes(catalogs).headMap(sizes(catalogs).lastKey()).keySet()) {
+            Files.delete(catalogs.resolve(newer));
+        }
+        Map<String, Long> before = sizes(catalogs);
+        cut(mergedHeaders(live));
+
+        assertEnds(1, backUp(live, copy));
+
+        assertThat(sizes(catalogs)).isEqualTo(before);
+    }
+
+    @Test
     void argumentsTheWrongWayRoundAreRefused() throws Exception {
         assertRefused(copy, live);
     }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,7 @@ public final class RcloneStore implements ObjectStore {
     private final String root;
     private final Path scratch;
 
-    /** @param scratch a folder for what the program reads and prints */
+    /** @param scratch a folder for what the program reads, and for its errors */
     public RcloneStore(String path, Path scratch) {
         root = path.endsWith("/") || path.endsWith(":") ? path : path + "/";
         this.scratch = scratch;
@@ -107,9 +109,13 @@ public final class RcloneStore implements ObjectStore {
 
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
+        // Written here and not by the program, so that a full local disk is not taken for a failure of the store.
+        Optional<byte[]> content = get(key, timeout);
         Files.deleteIfExists(target);
-        run(timeout, "copyto", "--", path(key), target.toAbsolutePath().toString());
-        return Files.isRegularFile(target);
+        if (content.isPresent()) {
+            Files.write(target, content.get());
+        }
+        return content.isPresent();
     }
 
     @Override
@@ -194,28 +200,28 @@ public final class RcloneStore implements ObjectStore {
         command.addAll(List.of(words));
         String name = UUID.randomUUID().toString();
         Path in = scratch.resolve(name + ".in");
-        Path out = scratch.resolve(name + ".out");
         Path errors = scratch.resolve(name + ".errors");
         try {
             Process process = new ProcessBuilder(command)
                     .redirectInput(Files.write(in, input).toFile())
-                    .redirectOutput(out.toFile())
                     .redirectError(errors.toFile())
                     .start();
+            FutureTask<byte[]> out = new FutureTask<>(process.getInputStream()::readAllBytes);
+            Thread.ofPlatform().daemon().start(out);
             try {
                 if (!process.waitFor(timeout.plus(START))) {
                     throw new IOException("it did not end in time");
                 } else if (process.exitValue() != 0 && !NOT_FOUND.contains(process.exitValue())) {
                     throw new IOException(Files.readString(errors).strip());
                 }
-                return process.exitValue() == 0 ? Optional.of(Files.readAllBytes(out)) : Optional.empty();
+                return process.exitValue() == 0 ? Optional.of(out.get()) : Optional.empty();
             } finally {
                 process.destroy();
-                for (Path file : List.of(in, out, errors)) {
+                for (Path file : List.of(in, errors)) {
                     Files.deleteIfExists(file);
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | ExecutionException e) {
             throw ArchiveAwayException.of("run rclone " + words[0], root, String.valueOf(e.getMessage()), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

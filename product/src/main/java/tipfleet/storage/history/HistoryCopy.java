@@ -143,6 +143,13 @@ public final class HistoryCopy {
         }
         if (whole) {
             wholeRuns.add(run);
+        } else if (run.kind() == RunKind.BLOCKS
+                && new ArchivedCatalogs(copy)
+                        .readSound().runs().stream().anyMatch(each -> run.isWiderThan(each.run()))) {
+            // Such a run cannot be cut again, and in the new catalog it would hide the sound ones.
+            throw new IOException(
+                    "the archive's " + run
+                            + " is damaged, so the copy keeps the runs that it replaces, and still restores to what it did before");
         }
     }
 

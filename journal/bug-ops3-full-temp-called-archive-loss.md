@@ -1,0 +1,11 @@
+# A backup took its own full temporary folder for blocks that the archive had lost
+
+Found by a model that tested [the new backup](bug-backup-copy-lacks-its-tip.md).
+
+**How it showed.** With an rclone source and too little room, the backup ended with 1, but replaced a whole restore point with one that had holes.
+
+**Cause.** rclone wrote the download itself, so its failure looked like the store's, and three such failures count as damage.
+
+**Fix.** `RcloneStore` reads the object from a pipe and writes the file itself. A local failure now ends the backup before it commits. It holds up to 16 objects in memory for that.
+
+**Test.** None in the tree; it needs a small volume. The finder's script was run again.
