@@ -13,7 +13,7 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | --- | --- |
 | [Tip order](tip-order.md) | Tips are ordered by the log and not by height, so one comparison rules out every ancestor and every former tip. Its wait for the rest of a fork is **replaced** by [whole branches](whole-branches.md). |
 | [Polls](polls.md) | Every read proved its tip by polling the coordinator nodes, so no clock could cause an older answer. For busy fronts that is **replaced** by [tip leases](leases.md), and polls renew those and are their fallback. |
-| [Tip leases](leases.md) | A gateway holds a short lease, and checks its clock against a replica's, so the usual read leaves the coordinator alone. On one machine the median wait halved; no gain in the p99 was shown. |
+| [Tip leases](leases.md) | A gateway holds a short lease, and checks its clock against a replica's, so the usual read leaves the coordinator alone. On one machine the median wait halved; no gain in the p99 was shown. They are now [off by default](bug-excused-k10-frozen-host-older-answer.md). |
 | [Stragglers](stragglers.md) | The slowest 5% of replicas are benched after a short grace. Its fixed 200 ms is **replaced** by [a grace that follows the fleet](tip-lag-at-the-leader.md), and its probation by [a shorter one](benching-less.md). |
 | [Benching less](benching-less.md) | Long probations kept over 1% of the fleet out and bought no lag. A late replica now returns as soon as it has caught up. |
 | [The leader's share of tip lag](tip-lag-at-the-leader.md) | Choosing a tip while the last replicas finish hides the archive's write. |
@@ -119,3 +119,193 @@ were wrong. An entry describes the code of its day, and is not kept up to date; 
 | [Design reviews](review.md) | Three readings of the code up to 0.4.0. Most defects were ways to stop for good after a rare event. |
 | [The check of 0.4.0](final-check.md) | A second model found no wrong answer in 20.3 million, and six restores that moved the tip back, which led to [the recovery rule](coordinator-recovery.md). |
 | [The checks of 0.5.0](check-of-0.5.0.md) | Two checks by separate models found no wrong answer in 7 million. Refusals come late just after every node starts cold, and for a costly call while the archive hangs. |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, and the fix or why it stays. The README lists [those that are open](../README.md#known-issues).
+
+- [One node's credentials can forge answers and destroy history, and a revoked node keeps the secret](bug-a-node-that-lies.md)
+- [When a backup took the archive's place, replicas evicted the only copies of served blocks](bug-backup-archive-put-back-loses-blocks.md)
+- [One mistyped character in the archive's key file ended every replica and feed](bug-backup-bad-key-file-crashes-nodes.md)
+- [A backup ended with 0 though it lacked its tip's blocks, and deleted the last good restore point](bug-backup-copy-lacks-its-tip.md)
+- [A chain copied by `export | publish` lost `stateFrom`, so funded accounts had nothing](bug-backup-deep-fork-drops-state-from.md)
+- [A backup that was interrupted left cut files, which no later backup repaired](bug-backup-interrupted-copy-stays-cut.md)
+- [The tip goes back when every disk and the archive go back together](bug-backup-k12-everything-goes-back.md)
+- [Damage to an evicted block's archived file lost it, and no alarm followed](bug-backup-k15-archive-damage-is-final.md)
+- [After an upgrade from 0.4.0, wiped replicas could not start from an archive that had every block](bug-backup-k16-upgrade-needs-replicas.md)
+- [A new key file was never read if its date was old](bug-backup-older-key-file-ignored.md)
+- [The next backup copied the archive's damage over the good copy](bug-backup-repeat-destroys-good-copy.md)
+- [`restore` deleted a live archive's true catalogs, and then took the replicas' later tip](bug-backup-restore-deletes-live-catalogs.md)
+- [`restore` said "Restored" for a copy with no usable catalog, and the fleet never served](bug-backup-restore-takes-stale-catalogs.md)
+- [The scrub never read an abandoned tip's file, so its loss raised no alarm](bug-backup-scrub-skips-abandoned-tips.md)
+- [The upgrade from 0.4.0 took an archive that was in use, and threw its own log away](bug-backup-upgrade-takes-used-archive.md)
+- [A replica that clients keep busy is benched, with no fault](bug-busy-replica-is-benched.md)
+- [The shipped nginx file took no WebSocket, and the HAProxy file cut a quiet one](bug-clients-balancers-break-websockets.md)
+- [A WebSocket client that read steadily was dropped as silent](bug-clients-busy-websocket-dropped.md)
+- [`finalized` fell at a fork, and the shorter deposit recipe credited deposits twice](bug-clients-finalized-goes-back.md)
+- [A fork closed a logs subscription with 1009 though no block was near the limit](bug-clients-fork-closes-logs-subscription.md)
+- [The gateway refused a costly call whose replica died or stalled after its first second](bug-clients-gateway-drops-costly-call.md)
+- [One WebSocket frame over 128 KiB broke the connection with no close code](bug-clients-large-message-gets-no-1009.md)
+- [A block's receipts could not be had though no transaction of it was too large](bug-clients-one-block-result-too-large.md)
+- [A receipt that was published with a root lost its status](bug-clients-receipt-loses-status.md)
+- [A stream did not say which block was safe after a fork replaced it at the same height](bug-clients-safe-mark-not-resent.md)
+- [A reader well within its time was dropped just before the end of a large answer](bug-clients-slow-reader-cut-at-end.md)
+- [Streams and subscriptions failed at heights with 19 digits](bug-clients-stream-fails-at-19-digit-height.md)
+- [A logs subscription never recovered from a deep fork of full-size blocks](bug-clients-subscription-stuck-after-deep-fork.md)
+- [Subscriptions within the documented limits exhausted the heap](bug-clients-subscriptions-exhaust-heap.md)
+- [Large answers were cut after status 200 when memory ran short](bug-clients-two-large-results-cut.md)
+- [Two failed requests made the follower send one call at a time for a minute](bug-clients2-blip-ends-batching.md)
+- [A fork of the fleet's first block stalled subscriptions, and stopped streams with tooOld](bug-clients2-first-block-fork-stalls-subscription.md)
+- [A fork that replaced the fleet's first block stopped the follower, with no alarm](bug-clients2-first-block-fork-unnoticed.md)
+- [A silent upstream node stopped a WebSocket's subscriptions and other calls](bug-clients2-hung-upstream-stops-websocket.md)
+- [After the coordinators were restored, `Ledger-Lost` was gone for good](bug-clients2-recovery-forgets-ledger-lost.md)
+- [A stop cut a WebSocket in mid-call](bug-clients2-sigterm-cuts-websocket-call.md)
+- [Large mixed batches exhausted a gateway's heap while its upstream node stood still](bug-clients2-slow-upstream-exhausts-heap.md)
+- [A client that pipelined and closed its sending side lost answers](bug-clients3-half-closed-loses-answers.md)
+- [After a follower's restart, a false `Ledger-Lost` stayed until the next block](bug-clients3-ledger-lost-outlives-restart.md)
+- [After a restart, a stuck node took the tip back 11 blocks while a healthy one lagged by one](bug-clients3-reboot-lets-stuck-node-undo-fork.md)
+- [When the ledger returned to a block that had settled as abandoned, the alarm was never raised](bug-clients3-return-to-settled-no-alarm.md)
+- [With no room for large answers, a batch was told to retry after its transaction had been sent](bug-clients3-sent-transaction-refused.md)
+- [A second node that was stuck on the dead head hid a deep fork for ever](bug-clients3-stuck-node-hides-deep-fork.md)
+- [No shipped publisher restores a final block of which every copy is lost, though `missing` lists it](bug-clients4-follower-ignores-lost-settled-block.md)
+- [The first lane for a WebSocket's upstream calls refused calls, closed sockets and cut sends](bug-clients4-node-lane.md)
+- [After a cold start of every node, refusals can take over 2 s](bug-cold-start-refuses-late.md)
+- [One flipped bit in `moves.json` stopped a coordinator node, or put a healthy one out](bug-core-damaged-moves-file.md)
+- [`tipfleet drain A B C D` drained the last replica without `--force`](bug-core-drain-takes-the-last.md)
+- [With one coordinator's disk hung, restarting another stopped the fleet](bug-core-hung-disk-blocks-rejoin.md)
+- [A deposed leader with a hung disk went on giving the status as the leader](bug-core-hung-leader-status.md)
+- [The deploying steps failed on the third coordinator](bug-core-late-create-refused.md)
+- [After a restore, one returning disk threw away every tip served since](bug-core-old-disk-outranks-restored-fleet.md)
+- [A replaced coordinator's old host booted again, and made its replacement stop for good](bug-core-old-host-stops-replacement.md)
+- [A gateway that was given one coordinator of three served older blocks](bug-core-short-seat-list-stale.md)
+- [On slow disks the coordinator nodes spoilt each other's foundings for ever](bug-core-slow-disks-never-found.md)
+- [Four accepted posts made every coordinator node crash, again at each restart](bug-core-staged-height-crash-loop.md)
+- [A stray coordinator gave its fleet's id to empty nodes, for good](bug-core-stray-captures-empty-node.md)
+- [Under tip leases, with one node down and quick blocks, a distant gateway made a healthy one refuse](bug-core2-far-gateway-fails-near-one.md)
+- [Of five nodes, two without the archive took turns to found for ever](bug-core2-five-founders-alternate.md)
+- [A founder that alone could not reach the archive went on without it, and served tips were lost](bug-core2-founder-alone-skips-archive.md)
+- [A gateway that reached two nodes of three refused everything](bug-core2-gateway-beside-cut-follower.md)
+- [A leader that could not dial its own address proved no tip once a follower died](bug-core2-leader-cannot-poll-itself.md)
+- [After a restore, running gateways and replicas ignored a seat's next move](bug-core2-move-numbers-restart.md)
+- [A leader whose path to the replicas was slow kept the lead, and the fleet was down](bug-core2-slow-leader-keeps-lead.md)
+- [A founder never read an archive that took no writes, and served tips were lost](bug-core3-full-archive-record-ignored.md)
+- [After two coordinator nodes had been replaced, a gateway that restarted never served again](bug-core3-gateway-cannot-start-after-two-moves.md)
+- [A leader that is outbid forgets blocks that got 202, and the tip stands](bug-core3-outbid-forgets-accepted-block.md)
+- [`restore` deleted the moves, so replaced hosts could found again, and a served tip was lost](bug-core3-restore-unfences-old-hosts.md)
+- [A founder that alone lacked the archive still went on without it, if the others reached it slowly](bug-core3-slow-probe-skips-archive.md)
+- [Old hosts that founded without the archive outranked the restored fleet](bug-core3-unclaimed-generation-outranks-fleet.md)
+- [While a chosen fork waits for the archive, a replica that restarts serves nothing](bug-core3-waiting-fork-stops-restarted-replicas.md)
+- [Any blob transaction on anvil stopped the follower for good](bug-ethereum-anvil-blob-stops-follower.md)
+- [A batch's calls to the upstream node shared one deadline](bug-ethereum-batch-shares-one-deadline.md)
+- [One cheap transaction stopped the follower for good](bug-ethereum-big-trace-stops-follower.md)
+- [The fleet served a branch that the node had left, and did not say so](bug-ethereum-dead-branch-served.md)
+- [A deposit that created a contract got a wrong `contractAddress` for good](bug-ethereum-deposit-contract-address.md)
+- [With two Ethereum nodes `finalized` fell, and a deposit was credited twice](bug-ethereum-finalized-goes-back.md)
+- [Some forks were published in several steps, so a payment on both branches went missing](bug-ethereum-fork-in-start-state.md)
+- [ethers' poller threw at a shortening fork, and a send's fate can be unknown](bug-ethereum-k29-client-failures.md)
+- [After a node had hung, the tip stood for up to as long again](bug-ethereum-long-wait-after-hang.md)
+- [With a slightly slow node, a follower that fell 16 blocks behind never caught up](bug-ethereum-never-catches-up.md)
+- [A follower whose only node had another, shorter chain called it far behind, and did not exit](bug-ethereum-other-chain-no-exit.md)
+- [A pinned call got the node's "block not found" when the node lagged](bug-ethereum-pinned-call-error-for-lag.md)
+- [On anvil, a pinned call sometimes answered from the next block, and named the tip](bug-ethereum-pinned-call-sees-next-block.md)
+- [A follower that restarted while the archive was away stopped the tip](bug-ethereum-restart-needs-archive.md)
+- [One rate-limited call moved `safe` back to `finalized`](bug-ethereum-safe-mark-falls-back.md)
+- [With two nodes, `safe` went back to that of the slower one](bug-ethereum-safe-mark-follows-slower-node.md)
+- [A stuck node took the tip back to a dead branch while a healthy node was followed](bug-ethereum-stale-node-undoes-fork.md)
+- [True SELFDESTRUCT payments were left out of `transfers` when they cancelled out in a block](bug-ethereum-true-selfdestruct-dropped.md)
+- [A true and a phantom SELFDESTRUCT in one block stopped the follower](bug-ethereum-two-selfdestructs.md)
+- [A credit by `anvil_setBalance` was missed for good](bug-ethereum-unseen-credit.md)
+- [On default settings, a payment vanished after two machines were frozen together](bug-excused-k10-frozen-host-older-answer.md)
+- [One old coordinator disk of three lost served tips, if the archive had missed them](bug-excused-k11-one-old-disk-loses-tip.md)
+- [Two processes with one coordinator's name both served, and one side's tips were lost](bug-excused-k13-twins-both-serve.md)
+- [Two replaced coordinator hosts booted for ten seconds, and the next restart lost every tip since](bug-excused-old-hosts-outrank-live-fleet.md)
+- [A replaced coordinator founded a second generation, which erased the live one's tips](bug-excused-replaced-node-founds-again.md)
+- [`export --chain` left out the start of the chain, and exited with 0](bug-export-chain-cut-short.md)
+- [A replica that was catching up called a block file damaged that it had never had](bug-false-report-of-damage.md)
+- [`publish -` ended a branch while its next block was half read](bug-feed3-branch-cut-while-block-arrives.md)
+- [Once a fleet has evicted old headers, an outage of the archive stops its tip at some block](bug-feed3-old-fleet-stops-without-archive.md)
+- [A repeat by the last release's `publish` made an upgraded fleet say `Ledger-Lost`](bug-feed3-old-publish-replay-says-ledger-lost.md)
+- [`publish` posted nothing if the temporary folder was read-only](bug-feed3-publish-needs-temporary-folder.md)
+- [A restart of the feed forgot that a post was to mend the archive](bug-feed3-restart-forgets-mending.md)
+- [A replica's folder was believed until proved wrong, so it served and sealed a history that the fleet had lost](bug-folder-of-a-lost-history.md)
+- [A receipt's `blobGasUsed` was stored unchecked, and an unused authorization delayed each block by 1.3 s](bug-follower-leads.md)
+- [The follower posted a lost block again only while a node could give it](bug-follower-lost-block-waits-for-node.md)
+- [An empty line after a body turned an idle connection into a 408](bug-guards-empty-line-brings-false-408.md)
+- [A log that nobody read stopped the follower, and with it the tip](bug-guards-follower-blocks-on-its-log.md)
+- [A client that closed its sending side got a body that stopped short](bug-guards-half-closed-client-gets-cut-answer.md)
+- [After one failed run, `scripts/install` never restarted the node for a changed setting](bug-guards-install-forgets-restart.md)
+- [The manual's example of a settings line stopped the node for good](bug-guards-manuals-data-setting-stops-node.md)
+- [A revoked holder's open link still worked after a whole rotation](bug-guards-revoked-link-outlives-rotation.md)
+- [Unfinished requests with many short headers exhausted a coordinator's heap](bug-guards-short-headers-kill-coordinators.md)
+- [A few WebSockets that sent fragmented messages exhausted the heap](bug-guards-websocket-fragments-exhaust-heap.md)
+- [From 8 replicas up, one transaction with many transfers stalled sealing until the tip stopped](bug-history-airdrop-stalls-sealing.md)
+- [One flipped bit in the newest catalog kept new replicas out](bug-history-damaged-catalog-not-mended.md)
+- [A merged run of headers could not be evicted, filled the disk budget, and stopped the tip for good](bug-history-headers-fill-budget.md)
+- [After a long outage of the archive, wiped replicas never served again](bug-history-long-outage-forgets-order.md)
+- [A store's folder that was lost while the replica ran was never made again](bug-history-lost-folder-not-remade.md)
+- [With many transfers in a block, the tip stopped for good after an outage of the archive](bug-history-oversized-part-stops-tip.md)
+- [The scrub checked about one block file a second, so a store of small blocks took far longer than a day](bug-history-scrub-one-file-a-second.md)
+- [The largest blocks and parts could never get through a link that carried the usual ones](bug-large-transfer-times-out.md)
+- [A replica of 0.4.0 that started late waited until nearly all of history was uploaded](bug-late-folder-waits-for-uploads.md)
+- [Replicas deleted their good copies of an abandoned tip though the archive's file was cut short, or missing](bug-leads-abandoned-tip-good-copies-deleted.md)
+- [A block that was damaged in the archive was sealed all the same, and its good copies were deleted](bug-leads-damaged-block-sealed-and-evicted.md)
+- [The feed ignored a misspelt parameter, so a block that was meant to be staged became the tip](bug-leads-feed-ignores-misspelt-parameters.md)
+- [A block was served though every post of it had got 409](bug-leads-refused-post-is-served.md)
+- [`restore` refused the fleet's own, whole archive as a torn copy, and the fleet stayed down](bug-leads-restore-refuses-live-archive.md)
+- [After a restore, a running replica added the new history's events to the lost one's chain](bug-leads-reused-generation-mixes-histories.md)
+- [On MinIO the scrub never mended or reported a damaged block](bug-leads-scrub-never-mends-a-bucket.md)
+- [The feed answered `tip` for a rival that was never served, and put it in the archive](bug-leads-unserved-block-called-tip.md)
+- [One client with no credentials could take service from the rest](bug-one-client-takes-service.md)
+- [While the archive hung, two clients that paged one old history stopped a replica's other queries](bug-ops2-old-page-blocks-event-loop.md)
+- [After `cluster` was restored from before a revocation, running nodes ignored every rotation](bug-ops2-restored-cluster-ignores-rotation.md)
+- [During an upgrade from 0.4.0, a new block could take an old block's hash, though every check answered](bug-ops2-upgrade-accepts-reused-hash.md)
+- [After an upgrade from 0.4.0, a replica with many small blocks served nothing until nearly all were sealed](bug-ops2-upgrade-start-is-quadratic.md)
+- [A backup kept an unfinished copy's runs of a history that the fleet had left, and the restored fleet gave wrong balances](bug-ops3-copy-keeps-left-historys-runs.md)
+- [Ctrl-C during a backup between rclone paths often left `hold` in the archive](bug-ops3-ctrl-c-leaves-hold.md)
+- [One cut part of a newly merged `BLOCKS` run made the next backup spoil a good copy](bug-ops3-damaged-merge-spoils-copy.md)
+- [A backup took its own full temporary folder for blocks that the archive had lost](bug-ops3-full-temp-called-archive-loss.md)
+- [Requests fail when many replicas are lost at once, or history outgrows the disks](bug-overload-fails-requests.md)
+- [A pinned call with a malformed blockHash was answered from another block](bug-pinned-call-takes-any-block-hash.md)
+- [`publish` could refuse the export of a block that had been posted in binary](bug-publish-export-cannot-be-published.md)
+- [The feed uploaded a post that was never registered, beside the block that was served under its hash](bug-publish-export-prints-unserved-content-feed.md)
+- [`export` printed a post that was never served, in place of the block that was](bug-publish-export-prints-unserved-content.md)
+- [A running feed deleted a block right after its 202, while other posts were being refused](bug-publish-feed-deletes-accepted-block.md)
+- [A late repeat of a block that had got 202 was refused, and every answer then said `Ledger-Lost`](bug-publish-late-repeat-raises-ledger-lost.md)
+- [A block whose file had vanished from a running feed was never listed as `missing`](bug-publish-lost-file-never-missing.md)
+- [After one fork, `publish -` on a live ledger moved the tip only every 33rd block, for good](bug-publish-pipe-holds-tip-after-fork.md)
+- [A new fleet's first branch got 409, yet its last block was served without its first ones](bug-publish-refused-first-branch-starts-midway.md)
+- [Posting a block again did not mend its damaged file in the archive](bug-publish-repost-does-not-mend-archive.md)
+- [While one feed was silent, a publisher did not ask the other again](bug-publish-silent-feed-blocks-retries.md)
+- [Unfinished staged branches filled the replicas' disk budget, and the tip stopped for good](bug-publish-staged-branches-stop-the-tip.md)
+- [One post that got 202 crashed most coordinator nodes for good](bug-publish-staged-first-block-kills-coordinators.md)
+- [While no replica served, a staged run could be of any size, and the tip then stopped for good](bug-publish-staging-unlimited-while-replicas-down.md)
+- [`?wait=tip` answered `tip` before the block was served](bug-publish-wait-answers-before-served.md)
+- [`?wait=tip` answered `abandoned` for a final block of a ledger that never forked](bug-publish-wait-says-abandoned.md)
+- [One replica without the archive failed a quarter of old JSON-RPC calls at the gateway](bug-record-gateway-keeps-replica-without-archive.md)
+- [While the archive hung, a new block could take a settled block's hash](bug-record-k1-reused-hash.md)
+- [A block that had got 202 was lost with its feed's disk, and `publish` did not post it again](bug-record-k14-accepted-block-lost.md)
+- [After the ledger returned to an abandoned block, the fleet served the other branch without a warning](bug-record-k18-return-not-served.md)
+- [A payment that is on both branches vanishes while a fork is posted block by block](bug-record-k19-payment-vanishes.md)
+- [A large JSON-RPC result ended short, and cleanly, when a fork took its block](bug-record-k20-result-stops-short.md)
+- [A replica that is cut off from the coordinator goes on answering its gateways for a while](bug-record-k21-answers-after-cut.md)
+- [A quorum with intact disks stays down while the archive is away and one node is dead](bug-record-k27-quorum-stays-down.md)
+- [While the archive hung, a costly call waited 10 s for its refusal](bug-record-k3-costly-call-waits.md)
+- [A hung disk could stop a whole replica, which then refused nothing](bug-record-k4-hung-disk-stops-replica.md)
+- [A late repeat of a spent block made the whole fleet say that it had lost the ledger](bug-record-late-post-ledger-lost.md)
+- [A replica that refused every query was ready](bug-record-ready-while-refusing.md)
+- [When a served block's copies were gone, the fleet stood still and never asked for it](bug-record-served-block-gone-not-missing.md)
+- [`?wait=tip` answered `abandoned` for a final block after its feed had been cut off](bug-record-wait-tip-false-abandoned.md)
+- [Tests of recovery had been loosened to fit the rule of 0.5.0](bug-recovery-tests-loosened.md)
+- [A cut-off replica published its lost history into a restored archive, and sealing stopped for good](bug-store3-cut-off-replica-republishes-lost-history.md)
+- [An archive that was put back during a sealing never got that segment's blocks](bug-store3-put-back-during-sealing-loses-blocks.md)
+- [While the archive was away, a restarted replica did not serve again if it had let abandoned tips go](bug-store3-released-tips-stop-restart.md)
+- [After a restore, corrected blocks were sealed with the lost history's past balances](bug-store3-restored-runs-keep-old-content.md)
+- [The backup rolled back whatever archive was at the copy's place, a live one too, and ended with 0](bug-suspects-backup-overwrites-newer-archive.md)
+- [The collector deleted a backup's runs in favour of a merged run that the archive lacked](bug-suspects-collector-deletes-restored-runs.md)
+- [A burst of ordinary forks filled the disk budget with abandoned tips, and the tip stopped for good](bug-suspects-fork-burst-stops-the-tip.md)
+- [A late post of a losing block replaced blocks that had been served as finalized](bug-suspects-fork-replaces-finalized-block.md)
+- [With no fault, the gateway refused large pages that every replica would answer](bug-suspects-gateway-refuses-large-pages.md)
+- [A stream opened after a block that was not served yet called that block abandoned](bug-suspects-stream-false-fork.md)
+- [The suite failed now and then because another socket took a test server's port](bug-tests-lose-their-port.md)
+- [With the archive away, the tip stops when unsealed blocks fill the disk budget](bug-tip-stops-without-archive.md)
+- [A publisher that vanished in the middle of a post kept its share of the feed's memory for two minutes](bug-vanished-publisher-keeps-reservation.md)
