@@ -4,8 +4,6 @@ Found by a model that tested the coordinator's fixes. It was caused by [the fix 
 
 **Cause.** A process took the fleet's id only from most seats. Its settings named just one rightly, and the moves come over a link, which needs the id.
 
-**Fix.** One node's word is enough if the archive's marker has the same id. A gateway has no archive, so it takes an id that no other node has opposed for two seconds.
+**Fix.** One node's word is enough if the archive's marker has the same id. A gateway has no archive, and [follows the moves on trial](bug-stray-captures-gateway.md).
 
-**Cost.** A gateway that reaches only a stray for its first two seconds stays with it until it is restarted. It has no folder to mislabel.
-
-**Tests.** `FleetIdentityTest.aLoneNodeIsBelievedIfTheArchiveSecondsIt` and `aGatewayThatFindsOnlyOneSeatWhereItsSettingsSayTakesItsIdAfterAWhile`.
+**Tests.** `FleetIdentityTest.aLoneNodeIsBelievedIfTheArchiveSecondsIt` and `MovedSeatSearchTest`.

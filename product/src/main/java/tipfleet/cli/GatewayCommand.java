@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.control.FleetFile;
 import tipfleet.runtime.control.LoadLinks;
+import tipfleet.runtime.control.MovedSeatSearch;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.control.RosterLinks;
 import tipfleet.runtime.control.Seats;
@@ -115,6 +116,7 @@ final class GatewayCommand implements Callable<Integer> {
             EventLoopGroup group = Transport.eventLoops("gateway", loops);
             open.add(() -> Transport.stop(group));
             TipPolls polls = open.add(TipPolls.start(network, group.next(), seats));
+            open.add(new MovedSeatSearch(network, group.next(), seats));
             Upstream node = upstream == null ? null : open.add(new Upstream(upstream));
             var extensions = new Gateway.Extensions(
                     (loop, forwarder) -> node == null ? forwarder : node.inFrontOf(forwarder, loop),

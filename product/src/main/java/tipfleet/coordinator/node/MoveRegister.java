@@ -55,7 +55,11 @@ final class MoveRegister {
         }
         long generation =
                 book.moves().stream().mapToLong(Move::generation).max().orElse(0) + 1;
-        return new Move(seat, Math.max(generation, System.currentTimeMillis()), Seats.requireNodeAddress(to));
+        return new Move(
+                seat,
+                Math.max(generation, System.currentTimeMillis()),
+                Seats.requireNodeAddress(to),
+                book.addressesOf(seat));
     }
 
     /** Returns whether any was news, as it is once for each replacement. It then waits for the disk. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.Endpoint;
 
 /** Where each coordinator is now: the settings, and the moves learnt since. Safe for any thread. */
@@ -26,6 +27,16 @@ public final class AddressBook {
         return move != null
                 ? move.endpoint()
                 : Objects.requireNonNull(seats.endpoints().get(seat), seat);
+    }
+
+    /** Every address that the seat is known to have had, the present one too. */
+    public synchronized List<Endpoint> addressesOf(String seat) {
+        Move move = moves.get(seat);
+        return Stream.concat(
+                        move == null ? Stream.empty() : move.former().stream(),
+                        Stream.of(seats.endpoints().get(seat), endpoint(seat)))
+                .distinct()
+                .toList();
     }
 
     public synchronized List<Move> moves() {

@@ -24,15 +24,11 @@ public final class FleetIdentity {
 
     private static final Duration RETRY = Duration.ofMillis(250);
 
-    /** A process with no archive takes an id that no other node has opposed for this long. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
-
     private final CompletableFuture<FleetId> id = new CompletableFuture<>();
     private final List<DataDirectory> folders = new CopyOnWriteArrayList<>();
     /** The id that each coordinator node last gave, by the service and then the address that was dialled. */
     private final Map<String, Map<String, FleetId>> offers = new HashMap<>();
 
-    private long firstOfferNanos;
     private volatile @Nullable Search marker;
     private volatile int seats = 1;
     private volatile boolean coordinator;
@@ -113,20 +109,17 @@ public final class FleetIdentity {
      * A coordinator node has given its id, as it does each time that it is dialled. It may wait for the archive. Fewer than most
      * seats may be where the settings say, and the moves come only once the id is known.
      */
-    void offered(String service, String node, FleetId fleet, long nowNanos) {
-        if (isCarriedBy(service, node, fleet, nowNanos) || isInMarker(fleet)) {
+    void offered(String service, String node, FleetId fleet) {
+        if (isCarriedBy(service, node, fleet) || isInMarker(fleet)) {
             adopt(fleet);
         }
     }
 
     /** One node may be dialled at several ports, but at one for each service. */
-    private synchronized boolean isCarriedBy(String service, String node, FleetId fleet, long nowNanos) {
-        firstOfferNanos = offers.isEmpty() ? nowNanos : firstOfferNanos;
+    private synchronized boolean isCarriedBy(String service, String node, FleetId fleet) {
         Map<String, FleetId> byNode = offers.computeIfAbsent(service, _ -> new HashMap<>());
         byNode.put(node, fleet);
-        int votes = Collections.frequency(byNode.values(), fleet);
-        boolean unopposed = votes == byNode.size() && nowNanos - firstOfferNanos >= PATIENCE.toNanos();
-        return votes > seats / 2 || (unopposed && marker == null);
+        return Collections.frequency(byNode.values(), fleet) > seats / 2;
     }
 
     private boolean isInMarker(FleetId fleet) {
@@ -139,17 +132,27 @@ public final class FleetIdentity {
         }
     }
 
-    /** A mistyped archive may be another fleet's, as a lone coordinator node may be. */
-    private synchronized FleetId requireUndisputed(FleetId found) throws IOException {
-        List<FleetId> given = offers.values().stream()
+    /** The ids that coordinator nodes have given, strays among them. */
+    public synchronized List<FleetId> offeredIds() {
+        return offers.values().stream()
                 .flatMap(byNode -> byNode.values().stream())
+                .distinct()
                 .toList();
+    }
+
+    /** A mistyped archive may be another fleet's, as a lone coordinator node may be. */
+    private FleetId requireUndisputed(FleetId found) throws IOException {
+        List<FleetId> given = offeredIds();
         if (!given.isEmpty() && !given.contains(found)) {
             throw new IOException("the archive is of fleet " + found
                     + ", and the only coordinator nodes that have answered are of fleet " + given.getFirst()
                     + ". Check --archive, or stop the stray node and restart this one");
         }
         return found;
+    }
+
+    void assume(FleetId fleet) {
+        id.complete(fleet);
     }
 
     boolean isHeldBack() {
@@ -161,7 +164,7 @@ public final class FleetIdentity {
     }
 
     /** Completes when the id is known. Cancelling the result has no other effect. */
-    CompletableFuture<FleetId> known() {
+    public CompletableFuture<FleetId> known() {
         return id.copy();
     }
 

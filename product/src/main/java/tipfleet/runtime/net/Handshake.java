@@ -272,10 +272,9 @@ public abstract sealed class Handshake extends ByteToMessageDecoder {
                         "it belongs to fleet " + new FleetId(theirs) + ", and this node to fleet " + new FleetId(ours)
                                 + ". If this node is the stray, start it again on an empty data folder");
             } else {
-                if (ours == NO_FLEET && isCoordinator) {
+                if (ours == NO_FLEET && theirs != NO_FLEET && isCoordinator) {
                     String node = String.valueOf(context.channel().remoteAddress());
-                    Thread.startVirtualThread(
-                            () -> network.fleet().offered(name, node, new FleetId(theirs), System.nanoTime()));
+                    Thread.startVirtualThread(() -> network.fleet().offered(name, node, new FleetId(theirs)));
                 }
                 context.close();
             }

@@ -27,6 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Endpoint;
 import tipfleet.runtime.os.DataDirectory;
+import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.LogLimiter;
 import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.SetupException;
@@ -70,6 +71,13 @@ public final class Network {
 
     public FleetIdentity fleet() {
         return fleet;
+    }
+
+    /** The same place, for links in the name of a fleet that this process has not joined. */
+    public Network asMemberOf(FleetId other) {
+        Network member = new Network(credentials, address.getHostAddress(), advertisedHost);
+        member.fleet.assume(other);
+        return member;
     }
 
     /** Opens a node's {@link DataDirectory}, and ties this process to the fleet that it names, now or later. */

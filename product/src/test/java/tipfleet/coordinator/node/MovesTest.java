@@ -22,7 +22,7 @@ import tipfleet.storage.archive.FakeObjectStore;
 
 class MovesTest {
     private static final Seats SEATS = Seats.parse("a=a.example:7100,b=b.example:7100,c=c.example:7100");
-    private static final Move MOVE = new Move("c", 1, new Endpoint("new.example", 7100));
+    private static final Move MOVE = new Move("c", 1, new Endpoint("new.example", 7100), List.of());
 
     private final Archive archive = Archives.over(new FakeObjectStore());
 
@@ -76,7 +76,7 @@ class MovesTest {
 
     @Test
     void aRestoreKeepsAMoveThatItsSettingsAgreeWithSoTheOldHostStaysOut() throws IOException {
-        Move asInTheSettings = new Move("c", 7, register("restored").book().endpoint("c"));
+        Move asInTheSettings = new Move("c", 7, register("restored").book().endpoint("c"), List.of());
         new ArchivedMoves(archive, register("lost")).store(asInTheSettings);
 
         new ArchivedMoves(archive, register("restored")).forgetUnknown();
@@ -86,12 +86,23 @@ class MovesTest {
 
     @Test
     void aMoveOutranksThoseThatEveryNodeHasForgotten() throws IOException {
-        Move forgotten = new Move("c", 7, MOVE.endpoint());
+        Move forgotten = new Move("c", 7, MOVE.endpoint(), List.of());
 
         assertThat(register("empty")
                         .draft("c", new Endpoint("a-third.example", 7100))
                         .supersedes(forgotten))
                 .isTrue();
+    }
+
+    @Test
+    void aMoveNamesEveryAddressThatItsSeatHasLeft() throws IOException {
+        MoveRegister first = register("node");
+        first.learn(List.of(first.draft("c", MOVE.endpoint())));
+
+        assertThat(register("node")
+                        .draft("c", new Endpoint("a-third.example", 7100))
+                        .former())
+                .containsExactly(new Endpoint("c.example", 7100), MOVE.endpoint());
     }
 
     private MoveRegister register(String name) throws IOException {

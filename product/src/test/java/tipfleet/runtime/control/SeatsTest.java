@@ -51,10 +51,10 @@ class SeatsTest {
     @Test
     void nodesAgreeOnASeatsAddressInWhateverOrderTheyHearOfMoves() {
         List<Move> moves = List.of(
-                new Move("a", 1, Endpoint.parse("zebra:1")),
-                new Move("a", 2, Endpoint.parse("one:1")),
-                new Move("a", 2, Endpoint.parse("rival:1")),
-                new Move("stranger", 3, Endpoint.parse("other:1")));
+                new Move("a", 1, Endpoint.parse("zebra:1"), List.of()),
+                new Move("a", 2, Endpoint.parse("one:1"), List.of()),
+                new Move("a", 2, Endpoint.parse("rival:1"), List.of()),
+                new Move("stranger", 3, Endpoint.parse("other:1"), List.of()));
         AddressBook forwards = new AddressBook(THREE);
         AddressBook backwards = new AddressBook(THREE);
         forwards.learn(moves);

@@ -3,7 +3,6 @@ package tipfleet.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tipfleet.protocol.Timing;
 import tipfleet.runtime.os.FleetId;
 
 class FleetIdentityTest {
@@ -15,13 +14,13 @@ class FleetIdentityTest {
         FleetIdentity identity = new FleetIdentity();
         identity.expectSeats(3);
 
-        identity.offered("polls", "stray:7101", STRAYS, 0);
-        identity.offered("polls", "stray:7101", STRAYS, 0);
-        identity.offered("raft", "stray:7102", STRAYS, 0);
-        identity.offered("polls", "a:7101", OURS, 0);
+        identity.offered("polls", "stray:7101", STRAYS);
+        identity.offered("polls", "stray:7101", STRAYS);
+        identity.offered("raft", "stray:7102", STRAYS);
+        identity.offered("polls", "a:7101", OURS);
         assertThat(identity.id()).isNull();
 
-        identity.offered("polls", "b:7101", OURS, 0);
+        identity.offered("polls", "b:7101", OURS);
         assertThat(identity.id()).isEqualTo(OURS);
     }
 
@@ -31,23 +30,11 @@ class FleetIdentityTest {
         identity.expectSeats(3);
         identity.secondWith(() -> OURS);
 
-        identity.offered("polls", "stray:7101", STRAYS, 0);
-        identity.offered("polls", "stray:7101", STRAYS, 60 * Timing.SECOND);
+        identity.offered("polls", "stray:7101", STRAYS);
+        identity.offered("polls", "stray:7101", STRAYS);
         assertThat(identity.id()).isNull();
 
-        identity.offered("polls", "a:7101", OURS, 60 * Timing.SECOND);
-        assertThat(identity.id()).isEqualTo(OURS);
-    }
-
-    @Test
-    void aGatewayThatFindsOnlyOneSeatWhereItsSettingsSayTakesItsIdAfterAWhile() {
-        FleetIdentity identity = new FleetIdentity();
-        identity.expectSeats(3);
-
-        identity.offered("polls", "a:7101", OURS, 0);
-        assertThat(identity.id()).isNull();
-
-        identity.offered("polls", "a:7101", OURS, 2 * Timing.SECOND);
+        identity.offered("polls", "a:7101", OURS);
         assertThat(identity.id()).isEqualTo(OURS);
     }
 }
