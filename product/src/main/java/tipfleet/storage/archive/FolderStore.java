@@ -36,7 +36,7 @@ public final class FolderStore implements ObjectStore {
     private final Path drafts;
     private final TimedCalls calls;
 
-    /** Touches no file. The first write makes the folder. */
+    /** Touches no file. Only writing the marker makes the folder, so one that is moved away under a write stays away. */
     public FolderStore(Path folder) {
         root = folder.toAbsolutePath().normalize();
         drafts = root.resolve(".drafts");
@@ -149,8 +149,11 @@ public final class FolderStore implements ObjectStore {
             throws ArchiveAwayException {
         Path file = file(key);
         calls.call("write " + key, timeout, () -> {
-            Path draft = DurableFiles.createDirectories(drafts)
-                    .resolve(UUID.randomUUID().toString());
+            if (key.equals(ArchiveKeys.MARKER)) {
+                DurableFiles.createDirectories(root);
+            }
+            createBelowRoot(drafts);
+            Path draft = drafts.resolve(UUID.randomUUID().toString());
             deleteAbandonedDrafts();
             try (InputStream in = content.call()) {
                 try (OutputStream out = Files.newOutputStream(draft)) {
@@ -170,7 +173,7 @@ public final class FolderStore implements ObjectStore {
     private void publish(Path draft, Path file, Naming naming) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                Files.createDirectories(DurableFiles.parent(file));
+                createBelowRoot(DurableFiles.parent(file));
                 naming.name(draft, file);
                 break;
             } catch (NoSuchFileException e) {
@@ -181,6 +184,17 @@ public final class FolderStore implements ObjectStore {
             }
         }
         syncFolders(file);
+    }
+
+    private void createBelowRoot(Path folder) throws IOException {
+        if (!folder.equals(root) && !Files.isDirectory(folder)) {
+            createBelowRoot(DurableFiles.parent(folder));
+            try {
+                Files.createDirectory(folder);
+            } catch (FileAlreadyExistsException e) {
+                // Another writer has just made it.
+            }
+        }
     }
 
     /** All of them, since a folder that exists may have been made by a writer that has not synced it yet. */

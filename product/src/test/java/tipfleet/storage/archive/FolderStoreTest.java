@@ -16,8 +16,8 @@ import tipfleet.testing.PowerCuts;
 
 class FolderStoreTest extends ObjectStoreContract {
     @Override
-    ObjectStore emptyStore() {
-        return new FolderStore(folder.resolve("archive"));
+    ObjectStore emptyStore() throws IOException {
+        return new FolderStore(Files.createDirectory(folder.resolve("archive")));
     }
 
     @Test
@@ -41,6 +41,7 @@ class FolderStoreTest extends ObjectStoreContract {
                 _ -> {},
                 root -> {
                     try (ObjectStore cut = new FolderStore(root.resolve("archive"))) {
+                        cut.put(ArchiveKeys.MARKER, DIGITS, TIMEOUT);
                         cut.put("a/b/key", DIGITS, TIMEOUT);
                     }
                 },
@@ -52,6 +53,16 @@ class FolderStoreTest extends ObjectStoreContract {
                         }
                     }
                 });
+    }
+
+    @Test
+    void aFolderThatIsMovedAwayIsNotMadeAgainByAWriteThatHadAlreadySeenTheMarker() throws IOException {
+        Archives.over(store);
+        Files.move(folder.resolve("archive"), folder.resolve("lost"));
+
+        assertThatThrownBy(() -> store.put("a/b/key", DIGITS, TIMEOUT)).isInstanceOf(ArchiveAwayException.class);
+
+        assertThat(folder.resolve("archive")).doesNotExist();
     }
 
     @Test
