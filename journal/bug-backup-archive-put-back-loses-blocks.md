@@ -8,7 +8,14 @@ Found by a model that tested backups. The archive lacked the 67 blocks that were
 an alarm. `ShortfallRepair` uploads this disk's part of the difference, which is not evicted until then, and later publishes the catalog again.
 It does so in the end even if something is lost for good, since otherwise nothing could ever be sealed, and the tip would stop. Unsealed blocks are looked for again every ten minutes.
 
-**Cost.** One more listing for each catalog. After a start nothing is evicted until the archive has been asked once. A replica notices a swap within 20 s, and evicts as usual
-until then and while the archive is away: asking before each eviction would let any outage stop the tip.
+**Cost.** One more listing for each catalog. After a start nothing is evicted until the archive has been asked once.
 
-**Tests.** The first three of `PutBackTest`.
+**The first fix left a gap.** A replica noticed a swap only at its next listing, up to 20 s later, and evicted as usual until then. We had feared that
+asking before each eviction would let any outage stop the tip. It does so only if the eviction needs an answer. Now `Retention` lists the catalogs before
+it evicts a block file or a run of headers, waits one second at most, and treats silence as before. Other parts can be cut again, and go without asking.
+That costs one listing for each such eviction, and one second of the evicting thread while the archive hangs. Remembering the silence would spare
+that second, but a backup is usually put in place at the end of an outage.
+
+What was evicted while the archive was away or took over a second, or before the swap, is lost with the old archive, as any evicted block is.
+
+**Tests.** `PutBackTest`, above all `nothingThatTheArchiveLacksIsEvictedRightAfterTheSwap` and `anArchiveThatHangsDoesNotStopEviction`.

@@ -8,12 +8,14 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.archive.Deadline;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.run.Catalog;
@@ -31,6 +33,9 @@ public final class ArchivedCatalogs {
     private static final String PREFIX = "catalogs/1/";
     private static final Codec<Catalog> CODEC = new Codec<>(Catalog.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** The cache leaves room for eight more blocks, so the tip does not feel a wait as short as this. */
+    private static final Duration GLANCE_TIME = Duration.ofSeconds(1);
 
     /** So many stay, in case the newest are damaged. */
     private static final int KEPT = 8;
@@ -55,7 +60,7 @@ public final class ArchivedCatalogs {
 
     /** All that the archive's newest catalogs say now. */
     public Catalog read() throws IOException {
-        return look(Map.of());
+        return look(Map.of()).archived();
     }
 
     /** One catalog in the archive, and how many entries of the settled log it accounts for. */
@@ -83,7 +88,17 @@ public final class ArchivedCatalogs {
         Long asked = askedNanos;
         if (asked == null || nowNanos - asked >= maxAgeNanos) {
             askedNanos = nowNanos;
-            learn(look(lastRead));
+            learn(look(lastRead).archived());
+        }
+    }
+
+    /** Brings {@link #owed} up to date, if the archive answers promptly. */
+    void glance() {
+        Deadline deadline = Deadline.after(GLANCE_TIME);
+        try {
+            var _ = compare(lastRead, deadline::left);
+        } catch (IOException e) {
+            LOG.debug("evicting without the archive's answer: {}", e.getMessage());
         }
     }
 
@@ -110,8 +125,9 @@ public final class ArchivedCatalogs {
 
     /** The archive must have every run and block that the catalog adds. */
     void publish(Catalog catalog) throws IOException {
-        learn(look(lastRead));
-        Shortfall present = shortfall;
+        Look look = look(lastRead);
+        learn(look.archived());
+        Shortfall present = look.shortfall();
         if (present != null) {
             throw new ArchiveAwayException(present.toString());
         }
@@ -123,14 +139,14 @@ public final class ArchivedCatalogs {
     void publishAgain(Shortfall mended) throws IOException {
         standing.requireRightToPublish();
         put(mended.known().join(mended.archived()));
-        learn(look(Map.of()));
+        learn(read());
     }
 
     /** Deletes all but the newest few, once one of those says all that the others do. */
     void collect() throws IOException {
         List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
         if (all.size() > KEPT) {
-            publish(join(read(all, Map.of()).values()));
+            publish(join(read(all, Map.of(), () -> TIMEOUT).values()));
             for (StoredObject old : all.subList(KEPT - 1, all.size())) {
                 archive.delete(old.key(), TIMEOUT);
             }
@@ -139,7 +155,8 @@ public final class ArchivedCatalogs {
 
     /** All that the catalogs say which can be read. It is for a backup's copy, where the rest are about to be replaced. */
     public Catalog readSound() throws IOException {
-        return join(read(archive.listAll(PREFIX, TIMEOUT), Map.of()).values());
+        return join(
+                read(archive.listAll(PREFIX, TIMEOUT), Map.of(), () -> TIMEOUT).values());
     }
 
     /** For a backup's copy, which has one catalog. */
@@ -168,25 +185,33 @@ public final class ArchivedCatalogs {
                 + hex.toHexDigits(catalog.runs().size()) + "-" + hex.toHexDigits(Arrays.hashCode(content));
     }
 
-    /** All that the newest catalogs say. If none can be read, it throws, unless that is a shortfall to be mended. */
-    private Catalog look(Map<String, Catalog> alreadyRead) throws IOException {
+    /** All that the newest catalogs say, and what they lack. */
+    private record Look(Catalog archived, @Nullable Shortfall shortfall) {}
+
+    private Look look(Map<String, Catalog> alreadyRead) throws IOException {
         try {
-            Catalog known = newest;
-            List<StoredObject> listed = archive.list(PREFIX, null, KEPT, TIMEOUT);
-            Map<String, Catalog> sound = read(listed, alreadyRead);
-            lastRead = sound;
-            Catalog archived = join(sound.values());
-            note(Shortfall.of(
-                    known,
-                    archived,
-                    listed.isEmpty() ? 0 : settledCount(listed.getFirst().key())));
-            if (sound.isEmpty() && !listed.isEmpty() && known.top() == null) {
-                throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
-            }
-            return archived;
+            return compare(alreadyRead, () -> TIMEOUT);
         } finally {
             hasLooked = true;
         }
+    }
+
+    /** If no catalog can be read, it throws, unless that is a shortfall to be mended. */
+    private Look compare(Map<String, Catalog> alreadyRead, Supplier<Duration> timeout) throws IOException {
+        Catalog known = newest;
+        List<StoredObject> listed = archive.list(PREFIX, null, KEPT, timeout.get());
+        Map<String, Catalog> sound = read(listed, alreadyRead, timeout);
+        lastRead = sound;
+        Catalog archived = join(sound.values());
+        Shortfall found = Shortfall.of(
+                known,
+                archived,
+                listed.isEmpty() ? 0 : settledCount(listed.getFirst().key()));
+        note(found);
+        if (sound.isEmpty() && !listed.isEmpty() && known.top() == null) {
+            throw new ArchiveAwayException("none of the archive's newest catalogs can be read");
+        }
+        return new Look(archived, found);
     }
 
     private synchronized void note(@Nullable Shortfall found) {
@@ -197,10 +222,14 @@ public final class ArchivedCatalogs {
     }
 
     /** The sound ones, by key. */
-    private Map<String, Catalog> read(List<StoredObject> listed, Map<String, Catalog> alreadyRead) throws IOException {
+    private Map<String, Catalog> read(
+            List<StoredObject> listed, Map<String, Catalog> alreadyRead, Supplier<Duration> timeout)
+            throws IOException {
         Map<String, Catalog> sound = new LinkedHashMap<>();
         for (StoredObject object : listed) {
-            Catalog one = alreadyRead.containsKey(object.key()) ? alreadyRead.get(object.key()) : read(object.key());
+            Catalog one = alreadyRead.containsKey(object.key())
+                    ? alreadyRead.get(object.key())
+                    : read(object.key(), timeout.get());
             if (one != null) {
                 sound.put(object.key(), one);
             }
@@ -217,8 +246,8 @@ public final class ArchivedCatalogs {
     }
 
     /** Null if it is damaged, or has been collected since it was listed. */
-    private @Nullable Catalog read(String key) throws IOException {
-        byte[] content = archive.get(key, TIMEOUT).orElse(null);
+    private @Nullable Catalog read(String key, Duration timeout) throws IOException {
+        byte[] content = archive.get(key, timeout).orElse(null);
         List<byte[]> frames =
                 content == null ? List.of() : ChecksummedFrames.scan(content).payloads();
         if (content != null && frames.size() != 1) {

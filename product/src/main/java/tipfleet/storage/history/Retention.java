@@ -129,8 +129,19 @@ final class Retention {
         return timing.clock().getAsLong() - outgrownUntilNanos < 0;
     }
 
-    /** Evicts until the cache is within its limit, but nothing that an archive which was put back may lack. */
-    synchronized void trim() throws IOException {
+    /**
+     * Evicts until the cache is within its limit, but nothing that an archive which was put back may lack. So before anything goes that
+     * could not be cut again, it asks the archive. It goes on without an answer, or an outage would stop the tip.
+     */
+    void trim() throws IOException {
+        if (!evict(false)) {
+            archived.glance();
+            boolean _ = evict(true);
+        }
+    }
+
+    /** Returns false if it has stopped because the archive must be asked first. */
+    private synchronized boolean evict(boolean asked) throws IOException {
         local.deleteDamaged();
         long limit = budget.cacheLimitBytes();
         long now = timing.clock().getAsLong();
@@ -140,9 +151,9 @@ final class Retention {
             lowestNanos = now;
         }
         if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
-            return;
+            return true;
         } else if (!archived.hasLooked() && catalog.get().top() != null) {
-            return;
+            return true;
         }
         Shortfall owed = archived.owed();
         long evictableBelow = owed == null ? Long.MAX_VALUE : owed.blocksFrom();
@@ -160,11 +171,15 @@ final class Retention {
         boolean blocksGone = false;
         for (Ranked next : worstFirst) {
             if (next.tier() != SPARE && !blocksGone) {
-                blocks.evict(budget.cachedBytes() - limit, evictableBelow);
+                if (!evictBlocks(limit, evictableBelow, asked)) {
+                    return false;
+                }
                 blocksGone = true;
             }
             if (budget.cachedBytes() <= limit && local.parts().size() <= MOST_PARTS) {
-                return;
+                return true;
+            } else if (!asked && !PartRebuilder.canRebuild(next.held().part())) {
+                return false;
             }
             if (next.tier() <= FIRST_OWNER) {
                 outgrownUntilNanos =
@@ -172,7 +187,15 @@ final class Retention {
             }
             local.delete(next.held());
         }
-        blocks.evict(budget.cachedBytes() - limit, evictableBelow);
+        return evictBlocks(limit, evictableBelow, asked);
+    }
+
+    private boolean evictBlocks(long limit, long belowHeight, boolean asked) throws IOException {
+        long excess = budget.cachedBytes() - limit;
+        if (asked) {
+            blocks.evict(excess, belowHeight);
+        }
+        return asked || excess <= 0 || !blocks.hasAnyBelow(belowHeight);
     }
 
     /** Deletes the parts of one kind whose entries this replica has in a wider run, or no longer needs. */

@@ -11,6 +11,9 @@ public interface SealedBlocks extends SegmentCutter.Blocks {
     /** Deletes the oldest, until at least so many bytes are freed or none is left below that height. */
     void evict(long bytes, long belowHeight) throws IOException;
 
+    /** Whether {@link #evict} would find a file. */
+    boolean hasAnyBelow(long height);
+
     /** The final block at a sealed height, whether or not its file is here. */
     BlockInfo at(long height) throws IOException;
 

@@ -54,8 +54,7 @@ final class BlockCache implements SealedBlocks {
         synchronized (sealed) {
             SealedState before = sealed.get();
             try {
-                while (!sealed.get().cached().isEmpty()
-                        && sealed.get().cached().getFirst().first() < belowHeight
+                while (hasAnyBelow(belowHeight)
                         && before.cachedBytes() - sealed.get().cachedBytes() < bytes) {
                     BlockInfo oldest = at(sealed.get().cached().getFirst().first());
                     sealed.set(sealed.get().minus(oldest));
@@ -67,6 +66,12 @@ final class BlockCache implements SealedBlocks {
                 }
             }
         }
+    }
+
+    @Override
+    public boolean hasAnyBelow(long height) {
+        List<SealedState.Heights> cached = sealed.get().cached();
+        return !cached.isEmpty() && cached.getFirst().first() < height;
     }
 
     /** Downloads a few of the newest blocks that are missing, if they fit that room. One thread calls it. */

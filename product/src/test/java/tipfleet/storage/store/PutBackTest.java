@@ -1,10 +1,12 @@
 package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ArchivedBlocks;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.history.DiskFullException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.RunPolicy;
@@ -93,6 +96,30 @@ class PutBackTest {
             assertThat(store.path(onlyHere.hash())).doesNotExist();
         }
         assertThat(BlockExport.from(null, fleet.archive).block(onlyHere.hash())).isEqualTo(onlyHere);
+    }
+
+    @Test
+    void nothingThatTheArchiveLacksIsEvictedRightAfterTheSwap() throws IOException {
+        BlockStore store = fleet.stores.get(ID);
+        putBack();
+
+        evictAllThatMayGo(store);
+
+        assertThat(store.path(fleet.chain.getFirst().hash())).doesNotExist();
+        assertThat(store.path(fleet.chain.get(25).hash())).exists();
+        fleet.grow(6);
+        fleet.rest();
+        assertTheArchiveAloneGivesEveryAnswer();
+    }
+
+    @Test
+    void anArchiveThatHangsDoesNotStopEviction() throws IOException {
+        BlockStore store = fleet.stores.get(ID);
+        fleet.bucket.setDelay(Duration.ofHours(1));
+
+        evictAllThatMayGo(store);
+
+        assertThat(store.path(fleet.chain.get(25).hash())).doesNotExist();
     }
 
     @Test
@@ -245,6 +272,12 @@ class PutBackTest {
         return Stream.concat(first.stream(), policy.merges(both, false, true).stream())
                 .map(SizedRun::run)
                 .toList();
+    }
+
+    /** A block that is refused has the cache give way to it. */
+    private void evictAllThatMayGo(BlockStore store) {
+        BlockInfo huge = new BlockInfo(fleet.log.getLast().block().header(), ROOMY, Stores.ORIGIN);
+        assertThatThrownBy(() -> store.stagingPath(huge)).isInstanceOf(DiskFullException.class);
     }
 
     private void putBack() throws IOException {
