@@ -75,16 +75,19 @@ final class CrashableChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer target) throws IOException {
+        disk.requireReadable(identity);
         return real.read(target);
     }
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
+        disk.requireReadable(identity);
         return real.read(target, position);
     }
 
     @Override
     public long read(ByteBuffer[] targets, int offset, int length) throws IOException {
+        disk.requireReadable(identity);
         return real.read(targets, offset, length);
     }
 

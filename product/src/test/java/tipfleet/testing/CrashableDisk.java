@@ -36,6 +36,7 @@ public final class CrashableDisk {
     /** A file or folder, whatever names it has. */
     private static final class Inode {
         final boolean folder;
+        volatile boolean unreadable;
         byte[] syncedBytes = new byte[0];
         Map<String, Inode> syncedEntries = Map.of();
 
@@ -69,6 +70,11 @@ public final class CrashableDisk {
     /** Lets that many more changes through (writes, syncs, renames and the like), and fails the rest until a crash. */
     public synchronized void losePowerAfter(long moreChanges) {
         changesLeft = moreChanges;
+    }
+
+    /** Every read of that file fails from now on, as at a bad sector. A file that replaces it is sound. */
+    public synchronized void makeUnreadable(Path file) throws IOException {
+        inode(file.toFile().toPath()).unreadable = true;
     }
 
     /** Whether a change has been refused since the last crash. */
@@ -128,6 +134,12 @@ public final class CrashableDisk {
     /** What names the file for {@link #synced}, wherever it moves. */
     synchronized Object identify(Path path) throws IOException {
         return inode(path);
+    }
+
+    void requireReadable(Object identity) throws IOException {
+        if (((Inode) identity).unreadable) {
+            throw new IOException("Input/output error");
+        }
     }
 
     synchronized void synced(Object identity, Path lastKnown) throws IOException {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import tipfleet.storage.blockfile.DamagedFileException;
 
 /** What a store checks an upload against before it keeps it. */
 public record Checksum(long sizeBytes, int crc32c) {
@@ -19,6 +20,8 @@ public record Checksum(long sizeBytes, int crc32c) {
     public static Checksum of(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
             return copy(in, OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw DamagedFileException.classify(e);
         }
     }
 

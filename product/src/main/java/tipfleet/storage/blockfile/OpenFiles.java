@@ -46,6 +46,8 @@ public final class OpenFiles<K> implements AutoCloseable {
                 throw e;
             } catch (ClosedChannelException e) {
                 drop(key, file);
+            } catch (IOException e) {
+                throw DamagedFileException.classify(e);
             }
         }
     }

@@ -47,7 +47,11 @@ final class ChunkedBytes implements PartBytes {
     static Ranges rangesOf(FileChannel file) {
         return (position, length) -> {
             byte[] bytes = new byte[Math.clamp(file.size() - position, 0, length)];
-            ByteSource.of(file).read(position, bytes);
+            try {
+                ByteSource.of(file).read(position, bytes);
+            } catch (IOException e) {
+                throw DamagedFileException.classify(e);
+            }
             return bytes;
         };
     }

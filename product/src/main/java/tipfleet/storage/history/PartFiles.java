@@ -12,6 +12,7 @@ import tipfleet.protocol.shard.Shards;
 import tipfleet.runtime.os.DurableFiles;
 import tipfleet.runtime.os.Resources;
 import tipfleet.storage.archive.Checksum;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.DutyCycle;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.PartReader;
@@ -124,14 +125,21 @@ final class PartFiles {
     /** Uploads the cache's copy. Returns false if there is no sound one. */
     boolean uploadCached(Part part, Shards shards) throws IOException {
         LocalPart held = local.get(part);
+        if (held == null) {
+            return false;
+        }
         try {
             // In this order, damage at any moment fails either the check here or the checksum at the store.
-            Checksum checksum = held == null ? null : Checksum.of(held.path());
-            if (held == null || checksum == null || !local.verify(held, shards)) {
+            Checksum checksum = Checksum.of(held.path());
+            if (!local.verify(held, shards)) {
                 return false;
             }
             send(part, held.path(), checksum);
             return true;
+        } catch (DamagedFileException e) {
+            local.markDamaged(held, e);
+            local.deleteDamaged();
+            return false;
         } catch (NoSuchFileException e) {
             return false;
         }

@@ -1,9 +1,6 @@
 package tipfleet.storage.store;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.nio.channels.ClosedChannelException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -249,7 +246,7 @@ final class BlockFiles implements AutoCloseable {
 
     private @Nullable IndexedBlock load(BlockMarker marker) throws IOException {
         try {
-            BlockInfo block = BlockFile.describe(folder.block(marker.hash()), marker.hash(), marker.digest());
+            BlockInfo block = describe(marker);
             if (block.sizeBytes() != marker.sizeBytes()) {
                 throw new DamagedFileException("the file has " + block.sizeBytes() + " bytes");
             }
@@ -260,6 +257,14 @@ final class BlockFiles implements AutoCloseable {
             LOG.warn("dropping block {}, to be fetched again: {}", marker.hash(), e.toString());
             delete(marker.hash());
             return null;
+        }
+    }
+
+    private BlockInfo describe(BlockMarker marker) throws IOException {
+        try {
+            return BlockFile.describe(folder.block(marker.hash()), marker.hash(), marker.digest());
+        } catch (IOException e) {
+            throw DamagedFileException.classify(e);
         }
     }
 
@@ -276,11 +281,8 @@ final class BlockFiles implements AutoCloseable {
         }
     }
 
-    /** An interrupt, or a failure to open such as too many open files, says nothing about the bytes. */
     private static boolean isDamage(IOException failure) {
         return failure instanceof NoSuchFileException
-                || !(failure instanceof FileSystemException
-                        || failure instanceof ClosedChannelException
-                        || failure instanceof InterruptedIOException);
+                || DamagedFileException.classify(failure) instanceof DamagedFileException;
     }
 }

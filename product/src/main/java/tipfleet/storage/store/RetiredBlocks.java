@@ -80,8 +80,7 @@ final class RetiredBlocks {
         }
         Hash hash = Objects.requireNonNull(StoreFolder.hashOf(file));
         try {
-            BlockInfo block =
-                    BlockFile.describe(file, hash, ChunkDigests.of(file).root());
+            BlockInfo block = describe(file, hash);
             if (!archive.isSound(block, TIMEOUT)) {
                 // Its registered digest is not known any more, so its own checksums must vouch for it.
                 var _ = BlockFile.decode(file, block);
@@ -95,5 +94,13 @@ final class RetiredBlocks {
             sizes.remove(file);
         }
         return true;
+    }
+
+    private static BlockInfo describe(Path file, Hash hash) throws IOException {
+        try {
+            return BlockFile.describe(file, hash, ChunkDigests.of(file).root());
+        } catch (IOException e) {
+            throw DamagedFileException.classify(e);
+        }
     }
 }
