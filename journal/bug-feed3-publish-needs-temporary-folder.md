@@ -7,4 +7,4 @@ blocks](bug-record-k14-accepted-block-lost.md), and was in no release.
 
 **Fix.** Blocks stay in the heap, up to an eighth of it. Only those beyond go to files, and a failure there is a warning.
 
-**Test.** `UnservedPostsTest`.
+**Test.** `KeptPostsTest`.

@@ -11,5 +11,10 @@ Ending at the same height, as the find suggested, would cut the usual fork, whic
 the head is posted at once and begins no branch. When another publisher has moved the head along the same branch, the post is made
 again after that head.
 
-**Tests.** `BranchEndTest`; `FeedNodeTest.aStreamThatRepeatsKnownBlocksBeginsNoBranchAndReportsNoReturn` and
+**That fix was not enough.** It needs a moment without input. A model that tested it found that a pipe which never pauses, like a
+file, still moved the tip only at every 33rd block. Now a branch also ends when it has become the head for being too long to stage.
+The tip leaves the old branch there in any case, so holding more back keeps no payment in sight. Ending such a branch sooner, by
+the clock, would cut forks that fit.
+
+**Tests.** `BranchEndTest`; `FeedNodeTest.aStreamEndsABranchThatHasBecomeTheHeadOnTheWay`, `aStreamThatRepeatsKnownBlocksBeginsNoBranchAndReportsNoReturn` and
 `aStandbyStreamGoesOnWhereAnotherLeftItsBranch`.

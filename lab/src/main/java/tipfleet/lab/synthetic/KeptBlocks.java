@@ -1,18 +1,27 @@
 package tipfleet.lab.synthetic;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 
-/** The accepted blocks that the fleet may still need again. The feed's limit on blocks ahead of the tip bounds them. */
+/** The accepted blocks that the fleet is likely to need again. The feed's limit on blocks ahead of the tip bounds them. */
 final class KeptBlocks {
+    private final LedgerSettings settings;
     private final Map<Hash, SyntheticBlock> blocks = new LinkedHashMap<>();
     private @Nullable Hash head;
     private @Nullable BlockHeader tip;
+
+    KeptBlocks(LedgerSettings settings) {
+        this.settings = settings;
+    }
 
     void add(SyntheticBlock block) {
         head = block.staged() ? head : block.header().hash();
@@ -44,7 +53,35 @@ final class KeptBlocks {
         return head == null || (tip != null && head.equals(tip.hash()));
     }
 
-    List<SyntheticBlock> find(List<Hash> hashes) {
-        return hashes.stream().filter(blocks::containsKey).map(blocks::get).toList();
+    /** Those of the blocks that have been accepted. For any that is no longer kept, the ledger is generated again from its start. */
+    List<SyntheticBlock> findOrRemake(List<Hash> hashes) throws InterruptedException {
+        int newest = blocks.values().stream()
+                .mapToInt(SyntheticBlock::sequence)
+                .max()
+                .orElse(-1);
+        NavigableSet<Integer> dropped = hashes.stream()
+                .filter(hash -> !blocks.containsKey(hash))
+                .flatMap(hash -> SyntheticName.of(hash).stream())
+                .filter(name -> name.settings().equals(settings) && name.sequence() < newest)
+                .map(SyntheticName::sequence)
+                .collect(Collectors.toCollection(TreeSet::new));
+        List<SyntheticBlock> found = dropped.isEmpty() ? new ArrayList<>() : remake(dropped);
+        hashes.stream().filter(blocks::containsKey).map(blocks::get).forEach(found::add);
+        return found;
+    }
+
+    private List<SyntheticBlock> remake(NavigableSet<Integer> sequences) throws InterruptedException {
+        List<SyntheticBlock> remade = new ArrayList<>();
+        var ledger = new SyntheticLedger(settings);
+        for (int sequence = 0; sequence <= sequences.last(); sequence++) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            SyntheticBlock block = ledger.next();
+            if (sequences.contains(sequence)) {
+                remade.add(block);
+            }
+        }
+        return remade;
     }
 }

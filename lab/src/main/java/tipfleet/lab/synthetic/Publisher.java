@@ -23,8 +23,8 @@ import tipfleet.runtime.os.SetupException;
 
 /**
  * Posts a synthetic ledger to a feed in real time, on a thread of its own. It carries on after the newest block that
- * the fleet knows, and outlasts any outage. It posts each fork as a whole branch. It keeps each block until the tip has
- * passed it, and posts it again if the fleet loses it.
+ * the fleet knows, and outlasts any outage. It posts each fork as a whole branch. It posts again any block that the fleet
+ * loses.
  */
 public final class Publisher implements AutoCloseable {
     public static final long ENDLESS = Long.MAX_VALUE;
@@ -46,7 +46,7 @@ public final class Publisher implements AutoCloseable {
     private final LongUnaryOperator blockLimit;
 
     private final Listener listener;
-    private final KeptBlocks kept = new KeptBlocks();
+    private final KeptBlocks kept;
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private final Thread thread = Thread.ofPlatform().name("publisher").daemon().unstarted(this::run);
     private volatile boolean paused;
@@ -59,6 +59,7 @@ public final class Publisher implements AutoCloseable {
         this.feed = feed;
         this.blockLimit = blockLimit;
         this.listener = listener;
+        kept = new KeptBlocks(settings);
     }
 
     /** Starts publishing up to {@code blockLimit} new blocks. */
@@ -199,9 +200,9 @@ public final class Publisher implements AutoCloseable {
         try {
             Destination.Progress progress = feed.progress();
             kept.noteTip(progress.tip());
-            for (SyntheticBlock block : kept.find(progress.missing())) {
+            for (SyntheticBlock block : kept.findOrRemake(progress.missing())) {
                 if (!paused) {
-                    LOG.info("No feed has block {}; posting it again", block.header());
+                    LOG.info("The fleet has lost block {}; posting it again", block.header());
                     feed.post(block.toBlock(), Placement.STAGED);
                 }
             }

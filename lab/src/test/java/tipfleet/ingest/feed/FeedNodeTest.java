@@ -1,6 +1,7 @@
 package tipfleet.ingest.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -230,6 +231,60 @@ class FeedNodeTest {
 
             await().atMost(EVENTUALLY).until(() -> Files.exists(file));
         }
+    }
+
+    @Test
+    void aStreamPostsASettledBlockAgainIfEveryCopyIsLost() throws Exception {
+        List<Block> line = line(first, 6);
+        Hash lost = line.getFirst().hash();
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            for (Block block : line) {
+                stream.publish(block);
+                coordinator.moveTip(block.hash());
+                await().atMost(EVENTUALLY).until(() -> archivedBlocks() == line.indexOf(block) + 2);
+            }
+            await().atMost(EVENTUALLY).until(() -> files().size() == FakeCoordinator.FORK_WINDOW);
+            String key = archiveKey(lost);
+            bucket.delete(key, EVENTUALLY);
+
+            coordinator.lost = List.of(lost);
+
+            await().atMost(EVENTUALLY).until(() -> bucket.keys().contains(key));
+        }
+    }
+
+    @Test
+    void aStreamEndsABranchThatHasBecomeTheHeadOnTheWay() throws Exception {
+        coordinator.maxAhead = 100;
+        client.publish(blocks.child(first, 1));
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            for (Block block : line(first, 36)) {
+                stream.publish(block);
+            }
+        }
+
+        assertThat(coordinator.chain().successors())
+                .extracting(Registered::height)
+                .containsExactly(100L, 133L, 134L, 135L, 136L);
+    }
+
+    @Test
+    void aStreamPostsWhateverFitsAsJson() throws Exception {
+        String payments =
+                IntStream.range(0, 108).mapToObj(i -> """
+                        {"hash":"0x%064x","from":"0x%040x","to":null,"value":"1","fee":"1","nonce":0,"status":"failed"}""".formatted(i, i)).collect(joining(","));
+        byte[] json = """
+                {"height":101,"hash":"0x%064x","parent":"%s","time":0,"transactions":[%s],"accounts":[],"ethereum":{"a":"%s"}}""".formatted(1, first.hash(), payments, "x".repeat(MAX_REQUEST_BYTES - 21_400))
+                .getBytes(UTF_8);
+        assertThat(json.length).isBetween(MAX_REQUEST_BYTES - 1_000, MAX_REQUEST_BYTES);
+        Block block = BlockJson.read(new ByteArrayInputStream(json));
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            stream.publish(block);
+        }
+
+        assertThat(client.ledger().head()).isEqualTo(block.header());
     }
 
     @Test
@@ -564,10 +619,7 @@ class FeedNodeTest {
     void postingAServedBlockAgainMendsTheArchivesCopy() throws Exception {
         Block old = serve(6).get(1);
         await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 6);
-        String key = bucket.keys().stream()
-                .filter(each -> each.contains(old.hash().toString().substring(2)))
-                .findFirst()
-                .orElseThrow();
+        String key = archiveKey(old.hash());
         byte[] sound = bucket.get(key, EVENTUALLY).orElseThrow();
         bucket.flipBit(key);
 
@@ -724,6 +776,13 @@ class FeedNodeTest {
         coordinator.goBackTo(term, old);
         await().atMost(EVENTUALLY).until(() -> coordinator.links() > links);
         return second;
+    }
+
+    private String archiveKey(Hash block) {
+        return bucket.keys().stream()
+                .filter(key -> key.contains(block.toString().substring(2)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private long archivedBlocks() {

@@ -60,6 +60,17 @@ class PublisherTest {
     }
 
     @Test
+    void servedBlocksThatTheFleetLostArePostedAgainHoweverOld() throws Exception {
+        try (var _ = Publisher.start(SETTINGS, feed, Publisher.ENDLESS, NOBODY)) {
+            await().until(() -> feed.registered().size() > 400);
+
+            feed.lose(2, 5);
+
+            await().until(() -> feed.progress().missing().isEmpty());
+        }
+    }
+
+    @Test
     void onlyTheLastBlockOfAForkBecomesTheHead() throws Exception {
         publish(SETTINGS, 50);
 
@@ -137,6 +148,10 @@ class PublisherTest {
             blocks.subList(count, blocks.size()).clear();
             heads.retainAll(blocks.stream().map(Block::header).toList());
             held = false;
+        }
+
+        synchronized void lose(int... sequences) {
+            IntStream.of(sequences).forEach(i -> missing.add(blocks.get(i).hash()));
         }
 
         synchronized void holdTip() {

@@ -18,6 +18,7 @@ public final class BranchPoster {
 
     private final Placement last;
     private @Nullable Hash after;
+    private boolean movedHead;
 
     /** @param last how to place the last block. Its {@code after} is the head that the whole branch replaces */
     public BranchPoster(Placement last) {
@@ -36,8 +37,14 @@ public final class BranchPoster {
         }
         Receipt head =
                 piece.post(new Placement(false, after, last.forAncestors().finality()));
+        movedHead = true;
         after = after == null ? null : head.hash();
         return head;
+    }
+
+    /** Whether a piece has become the head on the way. */
+    boolean hasMovedHead() {
+        return movedHead;
     }
 
     public Receipt finish(Piece piece) throws IOException, InterruptedException {

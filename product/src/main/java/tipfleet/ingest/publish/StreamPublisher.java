@@ -20,7 +20,7 @@ import tipfleet.storage.blockjson.BlockJson;
  *
  * <p>A child of the head is posted at once, and so is a block that cannot move the head, such as a repeat. Any other
  * block begins a branch, which lasts while each block is the child of the one before. So a branch's newest block is held
- * back until it is known whether it is the last.
+ * back until it is known whether it is the last. A branch that is too long to stage ends when it has become the head.
  */
 public final class StreamPublisher implements AutoCloseable {
     /** @param replaces the head when it began */
@@ -31,7 +31,8 @@ public final class StreamPublisher implements AutoCloseable {
     private final FeedClient client;
     private final boolean stageOnly;
     private final Consumer<Receipt> receipts;
-    private final UnservedPosts unserved;
+    private final KeptPosts kept = KeptPosts.withinThisMachinesRoom();
+    private final Reposter reposter;
     private @Nullable Held held;
     private byte[] lastJson = new byte[0];
 
@@ -40,7 +41,7 @@ public final class StreamPublisher implements AutoCloseable {
         this.client = client;
         this.stageOnly = stageOnly;
         this.receipts = receipts;
-        unserved = new UnservedPosts(client);
+        reposter = new Reposter(client, kept);
     }
 
     public void publish(Block block) throws IOException, InterruptedException {
@@ -57,11 +58,15 @@ public final class StreamPublisher implements AutoCloseable {
         if (parent != null && parent.header().hash().equals(block.parent())) {
             receipts.accept(parent.branch().poster().add(placement -> post(parent, placement)));
             held = new Held(block.header(), Bytes.wrap(lastJson), parent.branch());
+            // The tip leaves the old branch at that piece, so holding more back would keep no payment in sight.
+            if (parent.branch().poster().hasMovedHead()) {
+                finishBranch();
+            }
             return;
         }
         finishBranch();
         LedgerView ledger = client.ledger();
-        unserved.dropServed(ledger);
+        kept.noteServed(ledger);
         Finality marks = new Finality(null, null, stateFrom);
         if (stageOnly || !canBecomeHead(block.header(), ledger)) {
             Receipt receipt = post(block.header(), lastJson, Placement.STAGED.with(marks));
@@ -101,7 +106,8 @@ public final class StreamPublisher implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        unserved.close();
+        reposter.close();
+        kept.close();
     }
 
     /** Another publisher of the same ledger may have moved the head along this very branch. */
@@ -121,7 +127,7 @@ public final class StreamPublisher implements AutoCloseable {
     }
 
     private Receipt post(BlockHeader block, byte[] json, Placement placement) throws IOException, InterruptedException {
-        unserved.keep(block, json);
+        kept.keep(block, json);
         return client.publishInEitherForm(json, new PostQuery(placement, false));
     }
 

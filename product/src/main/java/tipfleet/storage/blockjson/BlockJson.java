@@ -113,13 +113,17 @@ public final class BlockJson {
         }
     }
 
-    /** Writes the block on one line, in the form that {@link #read} takes. */
+    /** Writes the block in the shortest form that {@link #read} takes, so it is within any limit that its source was within. */
     public static void write(Block block, OutputStream out) throws IOException {
-        write(block, 0, out);
+        write(block, 0, false, out);
     }
 
-    /** The same, with the mark of an {@link Exported} block. */
+    /** Writes the block on one line with every {@code data} member, and with the mark of an {@link Exported} block. */
     public static void write(Block block, long stateFrom, OutputStream out) throws IOException {
+        write(block, stateFrom, true, out);
+    }
+
+    private static void write(Block block, long stateFrom, boolean withEmptyData, OutputStream out) throws IOException {
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
             json.writeStartObject();
             json.writeNumberProperty("height", block.height());
@@ -130,7 +134,7 @@ public final class BlockJson {
                 json.writeNumberProperty(STATE_FROM, stateFrom);
             }
             json.writeArrayPropertyStart("transactions");
-            block.transactions().forEach(transaction -> write(transaction, json));
+            block.transactions().forEach(transaction -> write(transaction, withEmptyData, json));
             json.writeEndArray();
             json.writeArrayPropertyStart("accounts");
             block.accounts().forEach(account -> write(account, json));
@@ -142,7 +146,7 @@ public final class BlockJson {
         }
     }
 
-    private static void write(Transaction transaction, JsonGenerator json) {
+    private static void write(Transaction transaction, boolean withEmptyData, JsonGenerator json) {
         json.writeStartObject();
         json.writeStringProperty("hash", transaction.hash().toString());
         json.writeStringProperty("from", transaction.from().toString());
@@ -151,7 +155,9 @@ public final class BlockJson {
         json.writeStringProperty("fee", transaction.fee().digits());
         json.writeNumberProperty("nonce", transaction.nonce());
         json.writeStringProperty("status", transaction.succeeded() ? "success" : "failed");
-        json.writeStringProperty("data", transaction.data().toString());
+        if (withEmptyData || !transaction.data().isEmpty()) {
+            json.writeStringProperty("data", transaction.data().toString());
+        }
         if (!transaction.transfers().isEmpty()) {
             json.writeArrayPropertyStart("transfers");
             transaction.transfers().forEach(transfer -> write(transfer, json));

@@ -1,0 +1,70 @@
+package tipfleet.ingest.publish;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tipfleet.protocol.chain.Placement;
+import tipfleet.protocol.ledger.Hash;
+
+/**
+ * Posts again the kept blocks that the fleet says it lacks. It does that on a thread of its own, since the stream's may be waiting
+ * for the very tip that the missing block holds up.
+ */
+final class Reposter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Reposter.class);
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    private final FeedClient client;
+    private final KeptPosts kept;
+    private final Thread thread;
+
+    Reposter(FeedClient client, KeptPosts kept) {
+        this.client = client;
+        this.kept = kept;
+        thread = Thread.ofPlatform().name("reposter").daemon().start(this::run);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                Thread.sleep(POLL);
+                repostMissing();
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("the stream has ended");
+        }
+    }
+
+    private void repostMissing() throws InterruptedException {
+        try {
+            if (!kept.isEmpty()) {
+                LedgerView ledger = client.ledger();
+                kept.noteServed(ledger);
+                for (Hash hash : ledger.missing()) {
+                    repost(hash);
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot look for blocks that the fleet has lost; will keep trying: {}", e.getMessage());
+        }
+    }
+
+    /** One that fails must not keep the others out. */
+    private void repost(Hash hash) throws InterruptedException {
+        try {
+            byte[] json = kept.read(hash);
+            if (json != null) {
+                LOG.info("The fleet has lost block {}; posting it again", hash);
+                client.publishInEitherForm(json, new PostQuery(Placement.STAGED, false));
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot post block {} again; will keep trying: {}", hash, e.getMessage());
+        }
+    }
+}
