@@ -9,6 +9,6 @@ and a healthy node looks like a node that left the head. So a branch that is no 
 
 **Cost.** A fork to the same height or lower is followed 1 s later. After a start with one node down, a fork is followed only when it has grown higher than the head.
 
-**What remains.** A balancer that shows only its stuck node for that long still undoes a fork.
+A balancer that shows only its stuck node for that long has [an entry of its own](bug-ethereum-lone-stuck-node-undoes-fork.md).
 
 **Test.** `ForkGuardTest`.

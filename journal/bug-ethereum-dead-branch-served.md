@@ -10,6 +10,6 @@ node by other means. A return cannot be followed, because no block is the tip tw
 node's block in the head's place, which raises `Ledger-Lost`, and it is unready. It ends the alarm if a node comes back to the head. A node
 whose head is below all recent blocks is compared with the fleet's block at that height, and raises the alarm too if they differ.
 
-**What remains.** A node at an ancestor of the head looks like one that lags, and raises nothing.
+A node at an ancestor of the head has [an entry of its own](bug-ethereum-rollback-looks-like-lag.md).
 
 **Tests.** `FleetTreeTest`, and `FollowerFailoverIT.whileTheNodeIsBackOnABranchThatWasLeftAnswersSaySoAndTheFollowerIsUnready`.

@@ -13,6 +13,6 @@ head confirms it for ever. My first rule counted only moves that came after the 
 with a whole new branch never won. `FollowerFailoverIT` showed that.
 
 **Cost.** If the only node that had the head dies, a fork is followed when its branch is higher, and no longer after three intervals. A
-follower that starts with only a stuck node during a pause still cannot tell it from a fork that it missed.
+follower that starts with only a stuck node during a pause has [an entry of its own](bug-ethereum-lone-stuck-node-undoes-fork.md).
 
 **Test.** `ForkGuardTest`.

@@ -709,6 +709,9 @@ class FeedNodeTest {
                 .isEqualTo(Receipt.Status.ABANDONED);
 
         assertThat(coordinator.alarms).hasValue(1);
+        client.publish(first);
+        client.publish(first, Placement.inPlaceOf(head.hash()));
+        assertThat(coordinator.alarms).as("and so does a return to an ancestor").hasValue(2);
     }
 
     @Test

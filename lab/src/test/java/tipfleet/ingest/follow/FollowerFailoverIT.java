@@ -37,9 +37,12 @@ import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.FreePorts;
 import tipfleet.lab.fleet.LocalFleet;
+import tipfleet.protocol.ledger.Block;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 
 /** Several nodes and several followers, on one fleet. Two proxies in front of one anvil play the nodes. */
@@ -260,21 +263,50 @@ class FollowerFailoverIT {
         follow(first.url());
         anvil.mine(1, random);
         answers.awaitTip();
-        JsonNode left = anvil.call("eth_getBlockByNumber", "latest", false);
-        Map<List<Object>, JsonNode> said = new ConcurrentHashMap<>();
-        second.script =
-                (method, params) -> said.computeIfAbsent(List.of(method, params), _ -> anvil.answer(method, params));
-        try (NodeClient recorder = new NodeClient(second.url(), 100)) {
-            new BranchReader(recorder, 31_337, ChainRules.ETHEREUM, new AnvilEdits(recorder))
-                    .read(ReplyFields.hash(left, "hash"));
-        }
+        Block left = record(Hash.parse(anvil.headHash()));
         anvil.fork(1, 20, random);
         answers.awaitTip();
 
-        first.script = (method, params) ->
-                params.path(0).stringValue("").equals("latest") ? left : second.script.apply(method, params);
+        first.script = stuckAt(left);
 
         await().atMost(Child.PATIENCE).until(answers::ledgerLost);
+        first.script = anvil::answer;
+        await().atMost(Child.PATIENCE).until(() -> !answers.ledgerLost());
+    }
+
+    @Test
+    void afterARollbackWithNoNewBlockAnswersSaySoUntilThereIsOne() throws Exception {
+        int port = FreePorts.findRange(1);
+        follow(first.url(), "--port", Integer.toString(port));
+        anvil.mine(3, random);
+        answers.awaitTip();
+
+        anvil.call("anvil_rollback", 2);
+
+        await().atMost(Child.PATIENCE).until(answers::ledgerLost);
+        awaitHealth(URI.create("http://127.0.0.1:" + port), 503);
+        anvil.mine(1, random);
+        answers.assertCatchesUp();
+        await().atMost(Child.PATIENCE).until(() -> !answers.ledgerLost());
+    }
+
+    @Test
+    void aFollowerThatStartsWithOnlyAStuckNodeKeepsTheHeadAndSaysThatItIsInDoubt() throws Exception {
+        anvil.mine(1, random);
+        Block dead = record(Hash.parse(anvil.headHash()));
+        anvil.fork(1, 2, random);
+        Child healthy = follow(first.url());
+        answers.awaitTip();
+        healthy.close();
+        first.script = (method, params) -> method.equals("web3_clientVersion")
+                ? JSON.valueToTree("Geth")
+                : stuckAt(dead).apply(method, params);
+
+        follow(first.url());
+
+        await().atMost(Child.PATIENCE)
+                .until(() -> answers.ledgerLost() || feed.ledger().head().hash().equals(dead.hash()));
+        assertThat(feed.ledger().head().hash()).hasToString(anvil.headHash());
         first.script = anvil::answer;
         await().atMost(Child.PATIENCE).until(() -> !answers.ledgerLost());
     }
@@ -313,6 +345,24 @@ class FollowerFailoverIT {
         Child restarted = follow(first.url());
         await().atMost(Child.PATIENCE).until(() -> restarted.output().contains("serves a dead branch"));
         assertThat(restarted.process().isAlive()).isTrue();
+    }
+
+    /** From now on the second node repeats what it has said, so it still has that block after anvil has dropped it. */
+    private Block record(Hash block) throws InterruptedException {
+        Map<List<Object>, JsonNode> said = new ConcurrentHashMap<>();
+        second.script =
+                (method, params) -> said.computeIfAbsent(List.of(method, params), _ -> anvil.answer(method, params));
+        try (NodeClient recorder = new NodeClient(second.url(), 100)) {
+            Block read = new BranchReader(recorder, 31_337, ChainRules.ETHEREUM, new AnvilEdits(recorder)).read(block);
+            new EthereumNode(recorder).requireCanonical(read.header());
+            return read;
+        }
+    }
+
+    private BiFunction<String, JsonNode, JsonNode> stuckAt(Block recorded) {
+        JsonNode byHeight = JSON.valueToTree(List.of(Quantity.format(recorded.height()), false));
+        return (method, params) ->
+                second.script.apply(method, params.path(0).stringValue("").equals("latest") ? byHeight : params);
     }
 
     private void awaitHealth(URI monitor, int status) {

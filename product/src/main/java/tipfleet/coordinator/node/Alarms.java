@@ -64,7 +64,7 @@ final class Alarms {
                     new Alarm(
                             "fork_too_deep",
                             "block " + tooDeep
-                                    + " is where the ledger is said to be, but it forks below the final height or was abandoned"));
+                                    + " is where the ledger is said to be, but it forks below the final height or is one that the tip has left"));
         }
         FleetStatus.Leading leading = seen.status().leading();
         if (leading != null) {

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.ingest.feed.PostReader.Posted;
-import tipfleet.ingest.publish.Receipt;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.LogPage;
@@ -77,7 +76,7 @@ final class Intake {
             }
         }
         ToFeed.Judged refusal = storeAndRegister(blocks, posts);
-        // The log takes an abandoned block that it has forgotten for a deep fork, which raises the alarm for a return.
+        // The log takes a block that it has forgotten for a deep fork, which raises the alarm for a return.
         boolean reportedReturn = refusal != null
                 && refusal.verdict() == Verdict.FORK_TOO_DEEP
                 && blocks.getLast().standing() == Standing.SERVED;
@@ -103,18 +102,13 @@ final class Intake {
         OldBlocks.Stored old = lookUp.await().orElse(null);
         return old == null
                 ? new Prepared(posted.file(), posted.pushed(), Standing.UNSERVED, chain.settledCount())
-                : matching(
-                        posted,
-                        old.info(),
-                        namesHead && old.fate() == Receipt.Status.ABANDONED ? Standing.SERVED : Standing.SETTLED,
-                        chain);
+                : matching(posted, old.info(), namesHead ? Standing.SERVED : Standing.SETTLED, chain);
     }
 
-    /** A post that names the head may say that the ledger has returned to an abandoned block, which the log must hear. */
+    /** A post that names the head may say that the ledger has returned to a settled block, which the log must hear. */
     private static Standing standing(BlockInfo known, boolean namesHead, Chain chain) {
-        if (chain.recentSettled().stream()
-                .anyMatch(entry -> entry.block().equals(known) && !(entry.abandoned() && namesHead))) {
-            return Standing.SETTLED;
+        if (chain.recentSettled().stream().anyMatch(entry -> entry.block().equals(known))) {
+            return namesHead ? Standing.SERVED : Standing.SETTLED;
         }
         return chain.served().contains(known) ? Standing.SERVED : Standing.UNSERVED;
     }

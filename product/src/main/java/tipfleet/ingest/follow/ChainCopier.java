@@ -26,6 +26,7 @@ final class ChainCopier {
     private final NodeClient client;
     private final EthereumNode node;
     private final long chainId;
+    private final boolean anvil;
     private final BranchReader reader;
     private final FleetSide fleet;
     private final FeedClient feed;
@@ -38,7 +39,8 @@ final class ChainCopier {
         this.client = client;
         this.node = new EthereumNode(client);
         this.chainId = chainId;
-        this.reader = new BranchReader(client, chainId, rules, node.isAnvil() ? new AnvilEdits(client) : null);
+        this.anvil = node.isAnvil();
+        this.reader = new BranchReader(client, chainId, rules, anvil ? new AnvilEdits(client) : null);
         this.fleet = fleet;
         this.feed = fleet.feed();
         this.witness = witness;
@@ -48,6 +50,10 @@ final class ChainCopier {
 
     long chainId() {
         return chainId;
+    }
+
+    boolean isAnvil() {
+        return anvil;
     }
 
     void publishFirst(Status now, long startHeight) throws IOException, InterruptedException {
@@ -100,6 +106,16 @@ final class ChainCopier {
     Block asPosted(BlockHeader header, LedgerView ledger) throws InterruptedException {
         Optional<Block> kept = fleet.posted().find(header.hash());
         return kept.isPresent() ? kept.get() : readConfirmed(header, ledger.stateFrom());
+    }
+
+    /** The same for the fleet's first block, which may take reading the whole starting state. */
+    Block firstAsPosted(BlockHeader first) throws InterruptedException {
+        Optional<Block> kept = fleet.posted().find(first.hash());
+        return kept.isPresent()
+                ? kept.get()
+                : reader.readFirst(
+                        first.hash(),
+                        fleet.startState().firstPart(first, client).accounts());
     }
 
     Block read(BlockHeader header) throws InterruptedException {

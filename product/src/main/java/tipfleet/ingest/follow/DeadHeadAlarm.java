@@ -16,7 +16,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 
 /**
  * Tells the fleet that the ledger has left its head for a branch that it cannot follow, so that answers carry {@code
- * Ledger-Lost}. A post of a block of that branch, in place of the head, raises the alarm. Any new block ends it, and so
+ * Ledger-Lost}. A post of a block of that branch, or of an ancestor, in place of the head, raises the alarm. Any new block ends it, and so
  * does a post of the head in place of itself. Safe for any thread.
  */
 final class DeadHeadAlarm {

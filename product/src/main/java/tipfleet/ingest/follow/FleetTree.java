@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tipfleet.ingest.follow.ForkGuard.Stance;
@@ -98,13 +99,17 @@ final class FleetTree {
         };
     }
 
-    /** The height of the newest block that the head's branch shares with a branch that begins with this block. */
     long forkHeight(BlockHeader first) {
+        return forkPoint(first).map(BlockHeader::height).orElse(lowest);
+    }
+
+    /** The newest block that the head's branch shares with a branch that begins with this block. */
+    Optional<BlockHeader> forkPoint(BlockHeader first) {
         BlockHeader block = blocks.get(first.parent());
         while (block != null && !headBranch.contains(block.hash())) {
             block = blocks.get(block.parent());
         }
-        return block == null ? lowest : block.height();
+        return Optional.ofNullable(block);
     }
 
     Gap gapTo(BlockHeader nodeHead, Headers node) throws InterruptedException {

@@ -14,6 +14,7 @@ import tipfleet.ingest.follow.FleetTree.Returned;
 import tipfleet.ingest.follow.FleetTree.Unrelated;
 import tipfleet.ingest.follow.FollowerStatus.NodeStatus;
 import tipfleet.ingest.follow.ForkGuard.Sighting;
+import tipfleet.ingest.follow.ForkGuard.Stance;
 import tipfleet.ingest.follow.ForkGuard.Witness;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.RefusedException;
@@ -128,7 +129,18 @@ final class FollowLoop implements Runnable {
         FleetTree tree = new FleetTree(head, ledger.blocks());
         Gap gap = gapTo(now.head(), tree);
         witness.saw(new Sighting(
-                head, now.head(), tree.stance(now.head(), gap), tree.blockIntervalSeconds(), System.nanoTime()));
+                head,
+                now.head(),
+                tree.stance(now.head(), gap),
+                blocks.isAnvil(),
+                tree.blockIntervalSeconds(),
+                System.nanoTime()));
+        if (tree.stance(now.head(), gap) == Stance.LAGS && witness.doubtsHead()) {
+            status.elsewhere(client + " stands still at " + now.head() + ", and no node has the fleet's head " + head
+                    + ": the ledger has rolled back, or the node is stuck");
+            doubt(head, now.head(), ledger, blocks);
+            return Round.ELSEWHERE;
+        }
         return switch (gap) {
             case Missing(List<BlockHeader> next)
             when next.isEmpty() -> idle(now.head(), head, () -> blocks.asPosted(head, ledger));
@@ -189,6 +201,10 @@ final class FollowLoop implements Runnable {
         if (forks && !witness.mayReplaceHead()) {
             status.elsewhere(client + " is on another branch than the fleet's head " + tree.head()
                     + "; waiting to see which of them the ledger has left");
+            Optional<BlockHeader> shared = tree.forkPoint(gap.getFirst());
+            if (shared.isPresent() && witness.doubtsHead()) {
+                doubt(tree.head(), shared.get(), ledger, blocks);
+            }
             return Round.ELSEWHERE;
         }
         if (awaitsAnotherNode(gap.getLast(), tree.head()) || !blocks.publish(gap, nodeHead.height(), tree, ledger)) {
@@ -196,6 +212,18 @@ final class FollowLoop implements Runnable {
         }
         overdue = null;
         return Round.PUBLISHED;
+    }
+
+    /** Says that the ledger's chain is the fleet's only as far as {@code shared}, which moves nothing. */
+    private void doubt(BlockHeader head, BlockHeader shared, LedgerView ledger, ChainCopier blocks)
+            throws IOException, InterruptedException {
+        fleet.alarm()
+                .raise(
+                        head,
+                        shared,
+                        () -> shared.height() == settings.startHeight()
+                                ? blocks.firstAsPosted(shared)
+                                : blocks.asPosted(shared, ledger));
     }
 
     private boolean awaitsAnotherNode(BlockHeader wanted, BlockHeader head) {

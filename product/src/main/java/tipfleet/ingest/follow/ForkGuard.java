@@ -25,6 +25,9 @@ import tipfleet.protocol.ledger.Hash;
  * From A, 5a looks like a fork, and posting it would undo the real one. Had A been at 6b and left it, 5a would be the
  * news. But A never had 6b, so it must show that B is the stuck one: 6b stands still while A's branch outgrows it. Only
  * if every node has been off 6b's branch since the follower started is it enough that 6b stands still.
+ *
+ * <p>A may be all that the follower sees, after a start or through a balancer. So in every case the branch must also show
+ * that it is alive: its head is newer than 6b, or it grows. Until then the head stays, and is only in doubt.
  */
 final class ForkGuard {
     private static final int STILL_INTERVALS = 3;
@@ -48,9 +51,18 @@ final class ForkGuard {
         ELSEWHERE
     }
 
-    /** What one round found. */
+    /**
+     * What one round found.
+     *
+     * @param peerless the node is the whole ledger, as anvil is, and so can neither lag nor be stuck
+     */
     record Sighting(
-            BlockHeader fleetHead, BlockHeader nodeHead, Stance stance, long blockIntervalSeconds, long atNanos) {}
+            BlockHeader fleetHead,
+            BlockHeader nodeHead,
+            Stance stance,
+            boolean peerless,
+            long blockIntervalSeconds,
+            long atNanos) {}
 
     private final List<Witness> witnesses = new ArrayList<>();
 
@@ -65,6 +77,8 @@ final class ForkGuard {
         private @Nullable Sighting last;
         private long fleetHeadSinceNanos;
         private long stanceSinceNanos;
+        private long heightAtStance;
+        private long nodeHeadSinceNanos;
         private boolean sawFleetHeadArrive;
         private boolean movedSinceFleetHead;
         private @Nullable BlockHeader calledDead;
@@ -74,15 +88,20 @@ final class ForkGuard {
         void saw(Sighting now) {
             synchronized (ForkGuard.this) {
                 Sighting before = last;
-                if (before == null || !now.fleetHead().equals(before.fleetHead())) {
+                boolean newFleetHead = before == null || !now.fleetHead().equals(before.fleetHead());
+                if (newFleetHead) {
                     sawFleetHeadArrive = before != null;
                     movedSinceFleetHead = false;
                     fleetHeadSinceNanos = now.atNanos();
-                    stanceSinceNanos = now.atNanos();
-                } else if (now.stance() != before.stance()) {
-                    stanceSinceNanos = now.atNanos();
                 }
-                movedSinceFleetHead |= before != null && !now.nodeHead().equals(before.nodeHead());
+                if (before == null || newFleetHead || now.stance() != before.stance()) {
+                    stanceSinceNanos = now.atNanos();
+                    heightAtStance = now.nodeHead().height();
+                }
+                if (before == null || !now.nodeHead().equals(before.nodeHead())) {
+                    nodeHeadSinceNanos = now.atNanos();
+                    movedSinceFleetHead |= before != null;
+                }
                 last = now;
                 has(now.nodeHead().hash());
                 if (now.stance() == Stance.HAS_HEAD) {
@@ -107,16 +126,28 @@ final class ForkGuard {
         boolean mayReplaceHead() {
             synchronized (ForkGuard.this) {
                 Sighting now = requireNonNull(last);
-                boolean farBelow = now.nodeHead().height() < now.fleetHead().height() - USUAL_STEP_DOWN;
-                if (had.contains(now.fleetHead().hash())) {
-                    boolean steady =
-                            now.atNanos() - stanceSinceNanos >= (farBelow ? STEADY_FAR_BELOW_NANOS : STEADY_NANOS);
-                    return isHigher(now) || (steady && !anotherStandsOnHead(now));
-                }
-                boolean undisputed = !sawFleetHeadArrive
-                        && others().allMatch(other -> other.isElsewhere(now.fleetHead()))
-                        && (!farBelow || movedSinceFleetHead);
-                return headIsStill(now) && (undisputed || (isHigher(now) && movedSinceFleetHead));
+                boolean alive = now.peerless()
+                        || now.nodeHead().time() > now.fleetHead().time()
+                        || now.nodeHead().height() > heightAtStance;
+                return alive && outweighsHead(now);
+            }
+        }
+
+        /**
+         * Whether no node has the head and nothing moves. Either the ledger has left the head, as by a rollback, or the
+         * nodes are stuck. A node that was far below the head from the start is more likely to be syncing.
+         */
+        boolean doubtsHead() {
+            synchronized (ForkGuard.this) {
+                Sighting now = requireNonNull(last);
+                long quietNanos = now.atNanos() - Math.max(fleetHeadSinceNanos, nodeHeadSinceNanos);
+                boolean quiet =
+                        quietNanos >= STEADY_FAR_BELOW_NANOS && (now.peerless() || quietNanos >= stillNanos(now));
+                boolean syncing = now.stance() == Stance.LAGS && isFarBelow(now) && !now.peerless();
+                boolean unseen = had.contains(now.fleetHead().hash())
+                        ? !anotherStandsOnHead(now)
+                        : !sawFleetHeadArrive && !syncing && others().allMatch(other -> other.lacks(now.fleetHead()));
+                return quiet && unseen && now.stance() != Stance.HAS_HEAD;
             }
         }
 
@@ -124,7 +155,7 @@ final class ForkGuard {
         boolean callsHeadDead() {
             synchronized (ForkGuard.this) {
                 Sighting now = requireNonNull(last);
-                boolean dead = mayReplaceHead() && (!anotherStandsOnHead(now) || (isHigher(now) && headIsStill(now)));
+                boolean dead = outweighsHead(now) && (!anotherStandsOnHead(now) || (isHigher(now) && headIsStill(now)));
                 calledDead = dead ? now.fleetHead() : null;
                 return dead;
             }
@@ -146,8 +177,24 @@ final class ForkGuard {
             }
         }
 
+        private boolean outweighsHead(Sighting now) {
+            if (had.contains(now.fleetHead().hash())) {
+                boolean steady =
+                        now.atNanos() - stanceSinceNanos >= (isFarBelow(now) ? STEADY_FAR_BELOW_NANOS : STEADY_NANOS);
+                return isHigher(now) || (steady && !anotherStandsOnHead(now));
+            }
+            boolean undisputed = !sawFleetHeadArrive
+                    && others().allMatch(other -> other.isElsewhere(now.fleetHead()))
+                    && (!isFarBelow(now) || movedSinceFleetHead || now.peerless());
+            return headIsStill(now) && (undisputed || (isHigher(now) && movedSinceFleetHead));
+        }
+
         private boolean headIsStill(Sighting now) {
-            return now.atNanos() - fleetHeadSinceNanos >= SECONDS.toNanos(STILL_INTERVALS * now.blockIntervalSeconds());
+            return now.atNanos() - fleetHeadSinceNanos >= stillNanos(now);
+        }
+
+        private boolean lacks(BlockHeader head) {
+            return last != null && last.fleetHead().equals(head) && last.stance() != Stance.HAS_HEAD;
         }
 
         private boolean isElsewhere(BlockHeader head) {
@@ -164,6 +211,14 @@ final class ForkGuard {
         private Stream<Witness> others() {
             return witnesses.stream().filter(other -> other != this);
         }
+    }
+
+    private static long stillNanos(Sighting now) {
+        return SECONDS.toNanos(STILL_INTERVALS * now.blockIntervalSeconds());
+    }
+
+    private static boolean isFarBelow(Sighting now) {
+        return now.nodeHead().height() < now.fleetHead().height() - USUAL_STEP_DOWN;
     }
 
     private static boolean isHigher(Sighting now) {

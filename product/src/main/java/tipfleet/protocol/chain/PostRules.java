@@ -76,14 +76,10 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
 
     /**
      * Whether the post of a known block says that the ledger has left the head for it. The tip cannot follow, since no block
-     * is the tip twice.
+     * is the tip twice, and it never steps back to an ancestor.
      */
     public boolean isReturn(Chain chain, BlockInfo block, Placement placement) {
-        boolean onHeadsBranch = chain.headBranch().stream()
-                        .anyMatch(entry -> entry.hash().equals(block.hash()))
-                || chain.recentSettled().stream()
-                        .anyMatch(entry -> !entry.abandoned() && entry.block().equals(block));
-        return edition > 0 && namesHead(chain, placement) && !onHeadsBranch;
+        return edition > 0 && namesHead(chain, placement) && !chain.isHead(block.hash());
     }
 
     /**

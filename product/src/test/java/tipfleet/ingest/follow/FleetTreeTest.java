@@ -12,7 +12,6 @@ import tipfleet.ingest.follow.FleetTree.Returned;
 import tipfleet.ingest.follow.FleetTree.Unrelated;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
-import tipfleet.testing.KnownIssue;
 
 class FleetTreeTest {
     private final Branch main =
@@ -83,13 +82,6 @@ class FleetTreeTest {
                 List.of(new BlockHeader(0, new Hash(1, 1, 1, 1), main.header(0).parent(), 0, 0)));
 
         assertThat(young.gapTo(other.head(), other)).isEqualTo(new Unrelated(other.head()));
-    }
-
-    @Test
-    void aNodeThatRolledBackAndMinedNothingSinceIsToldFromOneThatLags() throws Exception {
-        Gap rolledBack = gapTo(main.fork(28, 'b', 28));
-
-        KnownIssue.shows(() -> assertThat(rolledBack).isNotEqualTo(new Missing(List.of())));
     }
 
     private Gap gapTo(Branch node) throws InterruptedException {

@@ -11,7 +11,7 @@ import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.testing.KnownIssue;
 
-/** The fleet's head is 16 on branch b, and a block comes every 12 s. */
+/** The fleet's head is 16 on branch b, and a block comes every 12 s. The blocks of branch a are newer, unless said otherwise. */
 class ForkGuardTest {
     private static final long INTERVAL = 12;
     private static final BlockHeader SHARED = block('a', 10);
@@ -19,6 +19,7 @@ class ForkGuardTest {
 
     private final ForkGuard guard = new ForkGuard();
     private final Witness node = guard.add();
+    private boolean peerless;
 
     @Test
     void aHeadThatTheNodeHadFallsAtOnceToAHigherBranchAndSoonToAnyOther() {
@@ -121,12 +122,82 @@ class ForkGuardTest {
         assertThat(stuck.anotherCallsHeadDead()).isFalse();
     }
 
+    @Test
+    void aFollowerThatStartsWithOnlyAStuckNodeWhileTheLedgerPausesUndoesNoForkAndDoubtsTheHead() {
+        mayReplaceWith(olderThanHead(11), 0);
+        assertThat(node.doubtsHead()).isFalse();
+
+        assertThat(mayReplaceWith(olderThanHead(11), 100)).isFalse();
+        assertThat(node.doubtsHead()).isTrue();
+    }
+
+    @Test
+    void aBalancerThatShowsOnlyItsStuckNodeUndoesNoForkButABranchThatGrowsIsFollowed() {
+        standsOn(node, HEAD, 0);
+        mayReplaceWith(olderThanHead(11), 1);
+
+        assertThat(mayReplaceWith(olderThanHead(11), 100)).isFalse();
+        assertThat(mayReplaceWith(olderThanHead(12), 101)).isTrue();
+    }
+
     /** It sees just what it would if the ledger had forked to that block while it was down. */
     @Test
-    void aFollowerThatStartsWithOnlyAStuckNodeWhileTheLedgerPausesUndoesNoFork() {
-        mayReplaceWith(block('a', 11), 0);
+    void aStuckNodeWhoseDeadBlockIsNewerThanTheHeadUndoesNoFork() {
+        mayReplaceWith(block('a', 16), 0);
 
-        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 11), 100)).isFalse());
+        KnownIssue.shows(() -> assertThat(mayReplaceWith(block('a', 16), 100)).isFalse());
+    }
+
+    @Test
+    void anvilsForkIsFollowedThoughItsClockWentBack() {
+        peerless = true;
+        mayReplaceWith(olderThanHead(5), 0);
+
+        assertThat(mayReplaceWith(olderThanHead(5), 36)).isTrue();
+    }
+
+    @Test
+    void aNodeThatLeftTheHeadForAnAncestorAndStandsStillPutsItInDoubt() {
+        standsOn(node, HEAD, 0);
+
+        assertThat(doubtsAt(5, 10)).isFalse();
+        assertThat(doubtsAt(5, 45)).isFalse();
+        assertThat(doubtsAt(5, 46)).isTrue();
+        assertThat(doubtsAt(6, 47)).as("it is catching up").isFalse();
+    }
+
+    @Test
+    void aNodeThatLagsPutsNoHeadInDoubtThatAnotherHas() {
+        standsOn(node, HEAD, 0);
+        doubtsAt(15, 1);
+        standsOn(guard.add(), HEAD, 100);
+
+        assertThat(doubtsAt(15, 100)).isFalse();
+    }
+
+    @Test
+    void aNodeThatLagsPutsNoHeadInDoubtThatAnotherFollowerHasJustPosted() {
+        standsOn(node, block('b', 15), 0);
+        doubtsAt(15, 1);
+
+        assertThat(doubtsAt(15, 100)).isFalse();
+    }
+
+    @Test
+    void afterARestartTheHeadIsInDoubtOnceEveryNodeLacksItUnlessTheyAreFarBelow() {
+        Witness other = guard.add();
+        doubtsAt(15, 0);
+        assertThat(doubtsAt(15, 100)).isFalse();
+
+        sees(other, block('b', 0), Stance.LAGS, 0);
+        sees(other, block('b', 0), Stance.LAGS, 100);
+        assertThat(doubtsAt(15, 100)).isTrue();
+        assertThat(other.doubtsHead()).isFalse();
+    }
+
+    private boolean doubtsAt(int height, long seconds) {
+        sees(node, block('b', height), Stance.LAGS, seconds);
+        return node.doubtsHead();
     }
 
     private boolean mayReplaceWith(BlockHeader nodeHead, long seconds) {
@@ -134,15 +205,20 @@ class ForkGuardTest {
         return node.mayReplaceHead();
     }
 
-    private static void sees(Witness witness, BlockHeader nodeHead, Stance stance, long seconds) {
-        witness.saw(new Sighting(HEAD, nodeHead, stance, INTERVAL, SECONDS.toNanos(seconds)));
+    private void sees(Witness witness, BlockHeader nodeHead, Stance stance, long seconds) {
+        witness.saw(new Sighting(HEAD, nodeHead, stance, peerless, INTERVAL, SECONDS.toNanos(seconds)));
     }
 
     private static void standsOn(Witness witness, BlockHeader head, long seconds) {
-        witness.saw(new Sighting(head, head, Stance.HAS_HEAD, INTERVAL, SECONDS.toNanos(seconds)));
+        witness.saw(new Sighting(head, head, Stance.HAS_HEAD, false, INTERVAL, SECONDS.toNanos(seconds)));
     }
 
     private static BlockHeader block(char branch, int height) {
-        return new BlockHeader(height, new Hash(branch, 0, 0, height), new Hash(branch, 0, 0, height - 1), 0, 0);
+        return new BlockHeader(
+                height, new Hash(branch, 0, 0, height), new Hash(branch, 0, 0, height - 1), branch == 'a' ? 1 : 0, 0);
+    }
+
+    private static BlockHeader olderThanHead(int height) {
+        return new BlockHeader(height, new Hash('c', 0, 0, height), new Hash('c', 0, 0, height - 1), -1, 0);
     }
 }

@@ -160,7 +160,7 @@ class PostHistoryTest {
         post(left, Placement.HEAD.onlyAfter(first.hash()));
         post(left, Placement.HEAD);
         post(left, Placement.STAGED.onlyAfter(head.hash()));
-        post(first, fromHead);
+        post(first, Placement.HEAD.onlyAfter(head.hash()));
         assertThat(state.tooDeepFork()).as("late repeats say nothing").isNull();
 
         assertThat(post(left, fromHead)).isEqualTo(Verdict.KNOWN);
@@ -169,6 +169,16 @@ class PostHistoryTest {
 
         post(head, fromHead);
         assertThat(state.tooDeepFork()).isNull();
+    }
+
+    @Test
+    void aReturnToAnAncestorOfTheHeadRaisesTheAlarm() {
+        List<BlockInfo> line = serveLine(3);
+
+        assertThat(post(line.getFirst(), Placement.inPlaceOf(line.getLast().hash())))
+                .isEqualTo(Verdict.KNOWN);
+
+        assertThat(state.tooDeepFork()).isEqualTo(line.getFirst());
     }
 
     @Test
