@@ -1,8 +1,9 @@
 package tipfleet.storage.history;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ import tipfleet.storage.run.SortedRun;
 
 /** Builds a run's parts from narrower runs: from this disk where it can, and else by streaming from the archive. */
 final class MergeSource implements PartSource {
+    /** Each read may wait behind the whole fleet's queries, so a merge makes few, and makes them side by side. */
+    private static final int INPUTS_AT_ONCE = 8;
+
+    private static final int ARCHIVE_READ_BYTES = 2 << 20;
+
     private final LocalRuns local;
     private final ArchivedRuns archived;
     private final PartFiles files;
@@ -98,13 +104,8 @@ final class MergeSource implements PartSource {
 
     private void merge(Part part, List<Part> inputs, Receiver receiver) throws IOException {
         Shards shards = catalog.get().shards();
-        List<RunCursor> cursors = new ArrayList<>();
         try (Resources open = new Resources()) {
-            for (Part input : inputs) {
-                LocalPart held = local.get(input);
-                PartReader reader = held == null ? null : held.openForScan(shards, open);
-                cursors.add((reader == null ? archived.reader(input, shards) : reader).scan(part));
-            }
+            List<RunCursor> cursors = scan(inputs, part, shards, open);
             try (PartFiles.Draft draft = files.write(
                     part,
                     shards,
@@ -123,5 +124,23 @@ final class MergeSource implements PartSource {
             }
             throw e;
         }
+    }
+
+    private List<RunCursor> scan(List<Part> inputs, Part range, Shards shards, Resources open) throws IOException {
+        Map<Part, RunCursor> cursors = new HashMap<>();
+        for (Part input : inputs) {
+            LocalPart held = local.get(input);
+            PartReader reader = held == null ? null : held.openForScan(shards, open);
+            if (reader != null) {
+                cursors.put(input, reader.scan(range));
+            }
+        }
+        List<Part> evicted = inputs.stream().filter(input -> !cursors.containsKey(input)).toList();
+        Parallel.map(
+                        evicted,
+                        INPUTS_AT_ONCE,
+                        input -> Map.entry(input, archived.reader(input, shards).scan(range, ARCHIVE_READ_BYTES)))
+                .forEach(opened -> cursors.put(opened.getKey(), opened.getValue()));
+        return inputs.stream().map(cursors::get).toList();
     }
 }

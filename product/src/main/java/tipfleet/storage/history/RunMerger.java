@@ -26,6 +26,7 @@ final class RunMerger {
     private final Map<SizedRun, SealingJob> jobs = new LinkedHashMap<>();
     private Catalog planned = Catalog.EMPTY;
     private Duties plannedFor = Duties.UNKNOWN;
+    private volatile boolean overdue;
 
     RunMerger(RunPolicy policy, SealingJob.Tools tools, Supplier<Catalog> catalog, DiskBudget budget) {
         pace = new DutyCycle(budget::isBlockArriving);
@@ -39,6 +40,11 @@ final class RunMerger {
         return source.isAtHand(part);
     }
 
+    /** Whether runs are piling up behind a merge. Any thread may ask. */
+    boolean isOverdue() {
+        return overdue;
+    }
+
     /** A merge may be sealed before this replica has done its share. Then {@code unmerged} names a part that is left. */
     TaskStep step(Catalog catalog, Duties duties, Supplier<@Nullable Part> unmerged) throws IOException {
         if (!duties.areKnown()) {
@@ -46,8 +52,8 @@ final class RunMerger {
         }
         plan(catalog, duties);
         jobs.values().removeIf(SealingJob::isSealed);
-        boolean urgent = jobs.keySet().stream().anyMatch(merge -> policy.isOverdue(merge, catalog));
-        pace.setShare(tools.timing().paced() && !urgent ? CORE_SHARE : 1);
+        overdue = jobs.keySet().stream().anyMatch(merge -> policy.isOverdue(merge, catalog));
+        pace.setShare(tools.timing().paced() && !overdue ? CORE_SHARE : 1);
         Part left = unmerged.get();
         if (left != null) {
             source.build(List.of(left), PartFiles.Draft::keep);

@@ -85,7 +85,7 @@ public final class SharedHistory implements AutoCloseable {
                 catalogs,
                 timing,
                 peers,
-                () -> refiller.isUrgent() || sealer.isOverdue(),
+                () -> refiller.isUrgent() || isBehind(),
                 retention::isOutgrown);
         PartRebuilder rebuilder = new PartRebuilder(policy, host.sealed(), files, timing);
         repair = new ShortfallRepair(tools, host.sealed(), rebuilder, counters);
@@ -139,9 +139,9 @@ public final class SharedHistory implements AutoCloseable {
         return sealer.step(below, window, duties);
     }
 
-    /** Whether a second segment is complete before the first is sealed. */
-    public boolean isSealingOverdue() {
-        return sealer.isOverdue();
+    /** Whether segments wait to be sealed, or runs to be merged. Either makes queries read the archive still more. */
+    public boolean isBehind() {
+        return sealer.isOverdue() || merger.isOverdue();
     }
 
     public TaskStep merge() throws IOException {

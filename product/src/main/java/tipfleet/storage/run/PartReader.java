@@ -60,9 +60,18 @@ public final class PartReader {
 
     /** A cursor before the entries that also lie in a part of another run. It reads many pages at a time. */
     public RunCursor scan(Part range) throws IOException {
+        return scan(range, SCAN_BYTES);
+    }
+
+    /** The same, with reads of at most that size. It makes the first of them now, and none goes beyond the range. */
+    public RunCursor scan(Part range, int readBytes) throws IOException {
         long from = range.firstPoint();
-        Cursor all = new Cursor(pageBefore(from, Long.MAX_VALUE), range.lastPoint(), SCAN_BYTES);
+        Cursor all = new Cursor(pageBefore(from, Long.MAX_VALUE), range.lastPoint(), readBytes);
         all.firstPoint = from;
+        if (layout.pageCount() > 0 && Long.compareUnsigned(range.lastPoint(), part.lastPoint()) < 0) {
+            all.readLimit = checkedPosition(pageBefore(range.lastPoint(), Long.MIN_VALUE) + 1);
+        }
+        boolean _ = all.nextPage();
         return all;
     }
 
@@ -151,6 +160,7 @@ public final class PartReader {
         private final long lastPoint;
         private long firstPoint;
         private int readBytes;
+        private int readLimit = layout.filterAt();
         private int nextPage;
         private int bytesPosition;
         private int at;
@@ -190,7 +200,7 @@ public final class PartReader {
             }
             int stop = checkedPosition(++nextPage);
             if (stop > bytesPosition + bytes.length) {
-                bytes = new byte[Math.max(stop - start, Math.min(readBytes, layout.filterAt() - start))];
+                bytes = new byte[Math.max(stop - start, Math.min(readBytes, readLimit - start))];
                 bytesPosition = start;
                 file.read(start, bytes);
                 readBytes = Math.max(readBytes, FOLLOWING_READ_BYTES);

@@ -69,7 +69,7 @@ public final class BlockStore implements AutoCloseable {
         ArchivedBlocks archived = new ArchivedBlocks(archive);
         budget = new DiskBudget(folder.root(), settings.budgetBytes(), settings.reserveBytes());
         sealedFile = new SealedFile(folder.sealed());
-        ArchiveTurns readTurns = new ArchiveTurns(this::isSealingOverdue);
+        ArchiveTurns readTurns = new ArchiveTurns(this::isHistoryBehind);
         files = resources.add(new BlockFiles(
                 folder,
                 settings,
@@ -396,8 +396,8 @@ public final class BlockStore implements AutoCloseable {
         return sealed.block(height);
     }
 
-    private boolean isSealingOverdue() {
-        return history.isSealingOverdue();
+    private boolean isHistoryBehind() {
+        return history.isBehind();
     }
 
     private long unsealedBytes() {

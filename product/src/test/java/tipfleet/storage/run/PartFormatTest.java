@@ -75,6 +75,44 @@ class PartFormatTest {
                 .isInstanceOf(DamagedFileException.class);
     }
 
+    @Test
+    void aScanReadsItsRangeAtOnceAndLittleElse() throws IOException {
+        byte[] file = write(RunPolicy.DEFAULT);
+        List<Integer> reads = new ArrayList<>();
+        PartBytes whole = bytes(file);
+        PartReader reader = new PartReader(PART, SHARDS, new PartBytes() {
+            @Override
+            public long word(long position) throws IOException {
+                return whole.word(position);
+            }
+
+            @Override
+            public void read(long position, byte[] into) throws IOException {
+                reads.add(into.length);
+                whole.read(position, into);
+            }
+        });
+        int all = count(reader.scan(PART));
+        reads.clear();
+
+        int inQuarters = 0;
+        for (Part quarter : new SortedRun(RunKind.HISTORY, 100, 139, 7, 2).parts().toList()) {
+            inQuarters += count(reader.scan(quarter, file.length));
+        }
+
+        assertThat(inQuarters).isEqualTo(all).isPositive();
+        assertThat(reads).hasSize(4);
+        assertThat(reads.stream().mapToInt(Integer::intValue).sum()).isLessThan(file.length);
+    }
+
+    private static int count(RunCursor cursor) throws IOException {
+        int count = 0;
+        while (cursor.next()) {
+            count++;
+        }
+        return count;
+    }
+
     /** Account n is in n + 1 transactions of each of the first n + 1 blocks. */
     private byte[] write(RunPolicy policy) throws IOException {
         Path path = folder.resolve("part");

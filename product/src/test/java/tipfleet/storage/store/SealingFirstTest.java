@@ -2,12 +2,16 @@ package tipfleet.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import tipfleet.storage.run.RunPolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -20,6 +24,7 @@ import tipfleet.storage.history.SlowReads;
 class SealingFirstTest {
     private static final String ID = "replica-0";
     private static final int QUERIES = 50;
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     @TempDir
     Path folder;
@@ -40,6 +45,45 @@ class SealingFirstTest {
                     .orElseThrow()
                     .header();
             assertYieldsToSealing(fleet, snapshot -> snapshot.transactions(old, 0, 100));
+        }
+    }
+
+    @Test
+    void queriesMakeFewReadsUntilMergesHaveCaughtUp() throws IOException {
+        try (StoreFleet fleet = outgrownFleet()) {
+            Function<Snapshot, Object> query = snapshot -> snapshot.transaction(new Hash(1, 2, 3, 4));
+            fleet.skippedTasks.clear();
+            fleet.bucket.setFull(true);
+            fleet.round();
+            assertThat(readsAtOnce(fleet, query)).isEqualTo(4);
+
+            fleet.bucket.setFull(false);
+            fleet.rest();
+            assertThat(readsAtOnce(fleet, query)).isEqualTo(32);
+        }
+    }
+
+    /** A merge that waited for each input in turn got one read through a busy archive for every 32 of the queries'. */
+    @Test
+    void aMergeReadsItsEvictedInputsSideBySide() throws Exception {
+        RunPolicy policy = new RunPolicy(3, 0, 8, 48 << 10, 7, 3);
+        try (StoreFleet fleet = new StoreFleet(folder, 3, 1, SharedHistoryTest.BARE, policy)) {
+            fleet.skippedTasks.add("merge");
+            fleet.grow(40);
+            BlockStore store = fleet.stores.get(ID);
+            LongAdder reads = store.counters().archiveReads;
+            long before = reads.sum();
+            fleet.bucket.setDelay(Duration.ofMillis(100));
+            Thread merger = Thread.ofPlatform()
+                    .start(() -> Stores.work(store, Set.of("seal", "refill", "upload", "release", "collect")));
+            try {
+                await().pollInterval(Duration.ofMillis(5)).atMost(PATIENCE).until(() -> reads.sum() > before);
+                fleet.bucket.setDelay(Duration.ofMinutes(1));
+                await().atMost(PATIENCE).until(() -> reads.sum() - before >= policy.fanIn());
+            } finally {
+                merger.interrupt();
+                merger.join();
+            }
         }
     }
 
