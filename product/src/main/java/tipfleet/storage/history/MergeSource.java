@@ -135,7 +135,8 @@ final class MergeSource implements PartSource {
                 cursors.put(input, reader.scan(range));
             }
         }
-        List<Part> evicted = inputs.stream().filter(input -> !cursors.containsKey(input)).toList();
+        List<Part> evicted =
+                inputs.stream().filter(input -> !cursors.containsKey(input)).toList();
         Parallel.map(
                         evicted,
                         INPUTS_AT_ONCE,

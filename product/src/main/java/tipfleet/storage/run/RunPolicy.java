@@ -60,14 +60,16 @@ public record RunPolicy(
      * The runs to cut from a segment.
      *
      * @param shared whether the fleet shares out its history, and so keeps transactions whole in its runs
-     * @param byContent whether the mark covers every entry's digest, so that corrected blocks never give runs of the same names
+     * @param byContent whether the mark covers all that the runs are cut from, so that two histories never give unequal runs of one name
      */
     public List<SizedRun> cut(Segment segment, Shards shards, boolean shared, boolean byContent) {
         List<BlockInfo> blocks = segment.finalBlocks();
         long first = blocks.getFirst().height();
         long mark = byContent
                 ? fold(segment.entries().stream()
-                        .mapToLong(entry -> shards.point(entry.block().digest())))
+                        .mapToLong(entry -> Shards.mix(
+                                2 * entry.sequence() + (entry.abandoned() ? 1 : 0),
+                                shards.point(entry.block().digest()))))
                 : shards.point(blocks.getLast().hash());
         return Stream.of(RunKind.values())
                 .map(kind -> {

@@ -96,7 +96,8 @@ class PartFormatTest {
         reads.clear();
 
         int inQuarters = 0;
-        for (Part quarter : new SortedRun(RunKind.HISTORY, 100, 139, 7, 2).parts().toList()) {
+        for (Part quarter :
+                new SortedRun(RunKind.HISTORY, 100, 139, 7, 2).parts().toList()) {
             inQuarters += count(reader.scan(quarter, file.length));
         }
 

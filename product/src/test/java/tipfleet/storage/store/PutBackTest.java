@@ -261,6 +261,17 @@ class PutBackTest {
         assertThat(firstAndMergedRuns(corrected)).hasSize(9).doesNotContainAnyElementsOf(firstAndMergedRuns(lost));
     }
 
+    @Test
+    void runsOfTheSameBlocksShareNoNameIfTheLostHistoryNumberedThemOtherwise() {
+        List<Settled> again =
+                fleet.log.stream().filter(entry -> !entry.abandoned()).limit(6).toList();
+        List<Settled> afterAFork = again.stream()
+                .map(entry -> new Settled(entry.sequence() + 1, entry.block(), false))
+                .toList();
+
+        assertThat(firstAndMergedRuns(again)).hasSize(9).doesNotContainAnyElementsOf(firstAndMergedRuns(afterAFork));
+    }
+
     private static List<SortedRun> firstAndMergedRuns(List<Settled> entries) {
         RunPolicy policy = Stores.TINY.policy();
         Shards shards = new Shards(1);

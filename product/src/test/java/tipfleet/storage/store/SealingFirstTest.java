@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import tipfleet.storage.run.RunPolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ledger.BlockHeader;
@@ -19,6 +18,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.Parallel;
 import tipfleet.storage.history.SlowReads;
+import tipfleet.storage.run.RunPolicy;
 
 /** Queries for evicted history leave the archive to sealing while that is behind, since the tip stops without it. */
 class SealingFirstTest {
