@@ -1,8 +1,8 @@
 # A file that the disk could not read was never fetched again
 
-Found by a model that reviewed [the change from mappings to reads](bug-record-k4-hung-disk-stops-replica.md). A part with a bad sector stayed in the cache, and
+Found by a model that injected read errors, and by one that reviewed [the change from mappings to reads](bug-record-k4-hung-disk-stops-replica.md). A part with a bad sector stayed in the cache, and
 every search of it went to a peer or the archive. Looking for the same elsewhere showed worse: such a file stopped the replica's merges, its uploads or its sealing, kept other
-retired blocks from the archive, and, if it was a block of the window, kept the replica from starting.
+retired blocks from the archive, and, if it was a block of the window, the settled log, `sealed` or `chain`, kept the replica from starting.
 
 **Cause.** Those places took only wrong bytes for damage. A mapping had turned the disk's error into that, and a read gives a bare `IOException`.
 

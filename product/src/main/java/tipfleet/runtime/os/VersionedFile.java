@@ -1,5 +1,7 @@
 package tipfleet.runtime.os;
 
+import java.nio.channels.ClosedChannelException;
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -26,13 +28,27 @@ public record VersionedFile(Path path, String format) {
         if (Files.notExists(path)) {
             return Optional.empty();
         }
-        List<byte[]> frames = ChecksummedFrames.scan(Files.readAllBytes(path)).payloads();
+        List<byte[]> frames = ChecksummedFrames.scan(readableBytes()).payloads();
         Function<byte[], T> decoder = frames.size() == 2 ? decoders.get(new String(frames.getFirst(), UTF_8)) : null;
         if (decoder == null) {
             LOG.warn("{} is damaged or of another format; it will be replaced", path);
             return Optional.empty();
         }
         return Optional.of(decoder.apply(frames.getLast()));
+    }
+
+    /** A bad sector counts as damage. An interrupt, or a failure to open the file, does not. */
+    private byte[] readableBytes() throws IOException {
+        try (InputStream in = Files.newInputStream(path)) {
+            try {
+                return in.readAllBytes();
+            } catch (ClosedChannelException e) {
+                throw e;
+            } catch (IOException e) {
+                LOG.warn("cannot read {}: {}", path, e.getMessage());
+                return new byte[0];
+            }
+        }
     }
 
     /** Durable once it returns. */

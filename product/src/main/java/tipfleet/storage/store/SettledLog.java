@@ -1,5 +1,6 @@
 package tipfleet.storage.store;
 
+import tipfleet.storage.blockfile.DamagedFileException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,6 +46,11 @@ final class SettledLog {
             }
         } catch (NoSuchFileException e) {
             return List.of();
+        } catch (IOException e) {
+            if (!(DamagedFileException.classify(e) instanceof DamagedFileException)) {
+                throw e;
+            }
+            LOG.warn("dropping what follows {} entries of {}: {}", entries.size(), path, e.getMessage());
         }
         return entries;
     }

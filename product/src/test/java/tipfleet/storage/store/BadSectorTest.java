@@ -100,6 +100,20 @@ class BadSectorTest {
         assertThat(fleet.refusals(ID)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCatalogOrALogThatCannotBeReadStopsNoStart(boolean log) throws IOException {
+        StoreFolder folder = StoreFolder.in(fleet.data(ID));
+        fleet.disk(ID).makeUnreadable(log ? folder.log() : folder.sealed());
+
+        fleet.stop(ID);
+        fleet.start(ID);
+        fleet.rest();
+        Stores.recover(store());
+
+        assertThat(fleet.refusals(ID)).isZero();
+    }
+
     @Test
     void aRetiredBlockThatCannotBeReadHoldsUpNoOther() throws IOException {
         for (int index : List.of(8, 9)) {
