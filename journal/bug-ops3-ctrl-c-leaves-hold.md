@@ -4,6 +4,6 @@ Found by a model that tested [the new backup](bug-backup-copy-lacks-its-tip.md).
 
 **Cause.** The signal also ended rclone, so the main thread failed, and its clean-up raced with the shutdown hook's and deleted the folder that the hook needed.
 
-**Fix.** Only the hook cleans up, however the command ends.
+**Fix.** Only the hook cleans up, however the command ends. No hold is put after that.
 
-**Test.** None in the tree for the signal. `BackupCommandIT` checks that `hold` goes after a success and a failure, and the finder's script was run again.
+**Test.** `BackupCommandIT.ctrlCLeavesNoHoldAndNoTemporaryFiles`. It was written after the fix, and the race need not show in every run.

@@ -6,6 +6,8 @@ Found by a model that tested [the new backup](bug-backup-copy-lacks-its-tip.md).
 
 **Cause.** rclone wrote the download itself, so its failure looked like the store's, and three such failures count as damage.
 
-**Fix.** `RcloneStore` reads the object from a pipe and writes the file itself. A local failure now ends the backup before it commits. It holds up to 16 objects in memory for that.
+**Fix.** `RcloneStore` reads the object from a pipe and writes the file itself. A local failure now ends the backup before it commits.
 
-**Test.** None in the tree; it needs a small volume. The finder's script was run again.
+**The first fix** read each object into memory, 16 at a time. A model that backed up 25 MB blocks on a host with 1 GiB ran out of heap. The pipe is now copied straight to the file.
+
+**Tests.** `BackupCommandIT.aFullTemporaryFolderIsNoLossAndKeepsTheLastRestorePoint` and `anObjectThatIsLargerThanTheHeapPassesThroughRclone`.

@@ -1,20 +1,29 @@
 package tipfleet.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.storage.archive.ArchiveKeys;
+import tipfleet.storage.archive.Archives;
+import tipfleet.storage.blockfile.ChunkDigests;
+import tipfleet.storage.history.ArchivedCatalogs;
 import tools.jackson.databind.JsonNode;
 
 /** {@code etc/backup-archive}, from a stopped fleet's archive onto a copy that is 21 heights older. */
@@ -73,6 +82,110 @@ class BackupCommandIT {
         assertEnds(0, backUp(live, copy));
 
         assertRestoresToTheLastTip();
+    }
+
+    @Test
+    void bundlesClaimsAndMovesThatAreCutShortInTheCopyAreRepaired() throws Exception {
+        Files.writeString(
+                Files.createDirectories(live.resolve(ArchiveKeys.MOVES)).resolve("move"), "{}");
+        assertEnds(0, backUp(live, copy));
+        List<String> prefixes = List.of(ArchiveKeys.MEMBERS, ArchiveKeys.CLAIMS, ArchiveKeys.MOVES);
+        for (String prefix : prefixes) {
+            Files.write(find(copy, prefix), new byte[0]);
+        }
+
+        assertEnds(0, backUp(live, copy));
+
+        for (String prefix : prefixes) {
+            assertThat(find(copy, prefix)).isNotEmptyFile().hasSameBinaryContentAs(find(live, prefix));
+        }
+    }
+
+    @Test
+    void aPartThatIsCutShortInTheCopyAndGoneFromTheArchiveIsNamed() throws Exception {
+        assertEnds(0, backUp(live, copy));
+        Path part = copy.relativize(find(copy, "/TRANSACTIONS-0000000000000000-00000000000000ff"));
+        cut(copy.resolve(part));
+        Files.delete(live.resolve(part));
+
+        Launcher.Result result = backUp(live, copy);
+
+        assertEnds(1, result);
+        assertThat(result.err()).contains(part.toString());
+    }
+
+    @Test
+    void aCopyOutlastsDamageToACatalog() throws Exception {
+        assertEnds(0, backUp(live, copy));
+
+        cut(find(copy, "catalogs/"));
+
+        assertThat(new ArchivedCatalogs(Archives.inFolder(copy)).read())
+                .isEqualTo(new ArchivedCatalogs(Archives.inFolder(live)).read());
+        assertRestoresToTheLastTip();
+    }
+
+    @Test
+    void anArchiveIsNotCopiedOntoItselfUnderAnotherName() throws Exception {
+        Map<String, Long> before = sizes(live);
+
+        assertEnds(2, backUp(live, Files.createSymbolicLink(directory.resolve("alias"), live)));
+
+        assertThat(sizes(live)).isEqualTo(before);
+    }
+
+    @Test
+    @Tag("tools")
+    void ctrlCLeavesNoHoldAndNoTemporaryFiles() throws Exception {
+        // It would wait for that block, so it cannot end before the signal.
+        Files.delete(file(live, blocks.getLast()));
+        Path temporary = Files.createDirectory(directory.resolve("temporary"));
+        ProcessBuilder command = withRclone(temporary, "setsid", "env", "--default-signal=INT");
+        command.command().add("--upload-wait=10m");
+        Process backup = command.inheritIO().redirectOutput(Redirect.DISCARD).start();
+        try {
+            await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(live.resolve(ArchiveKeys.HOLD)));
+
+            assertEnds(0, Launcher.run(new ProcessBuilder("sh", "-c", "kill -INT -" + backup.pid())));
+
+            assertThat(backup.waitFor(Duration.ofMinutes(2))).isTrue();
+        } finally {
+            backup.destroyForcibly();
+        }
+        assertThat(live.resolve(ArchiveKeys.HOLD)).doesNotExist();
+        assertThat(temporary).isEmptyDirectory();
+    }
+
+    @Test
+    @Tag("tools")
+    void aFullTemporaryFolderIsNoLossAndKeepsTheLastRestorePoint() throws Exception {
+        Map<String, Long> records = sizes(copy.resolve("records"));
+        Files.write(live.resolve("blocks/00/larger-than-the-folder"), new byte[1 << 20]);
+        Path temporary = Files.createDirectory(directory.resolve("temporary"));
+        String mount = "mount -t tmpfs -o size=512k tmpfs \"$0\" && exec \"$@\"";
+
+        Launcher.Result result = Launcher.run(withRclone(
+                temporary, "unshare", "--map-root-user", "--mount", "sh", "-c", mount, temporary.toString()));
+
+        assertEnds(1, result);
+        assertThat(result.err()).contains("No space left").doesNotContain("neither");
+        assertThat(sizes(copy.resolve("records"))).isEqualTo(records);
+    }
+
+    @Test
+    @Tag("tools")
+    void anObjectThatIsLargerThanTheHeapPassesThroughRclone() throws Exception {
+        Path large = live.resolve("blocks/00/large");
+        Files.write(large, new byte[100 << 20]);
+        String key = "blocks/00/large."
+                + HexFormat.of().formatHex(ChunkDigests.of(large).root().toBytes());
+        Files.move(large, live.resolve(key));
+        ProcessBuilder command = withRclone(directory);
+        Launcher.addJvmOptions(command, "-Xmx96m");
+
+        assertEnds(0, Launcher.run(command));
+
+        assertThat(copy.resolve(key)).hasSize(100 << 20);
     }
 
     @Test
@@ -159,6 +272,14 @@ class BackupCommandIT {
         ProcessBuilder command = new ProcessBuilder("etc/backup-archive", from.toString(), to.toString());
         command.environment().put("UPLOAD_SECONDS", "1");
         return Launcher.run(command);
+    }
+
+    /** A backup from an rclone path, with that temporary folder, which the wrapper starts. */
+    private ProcessBuilder withRclone(Path temporary, String... wrapper) {
+        ProcessBuilder command = Launcher.command("backup", ":local:" + live, copy);
+        Launcher.addJvmOptions(command, "-Djava.io.tmpdir=" + temporary);
+        return command.command(Stream.concat(Stream.of(wrapper), command.command().stream())
+                .collect(Collectors.toCollection(ArrayList::new)));
     }
 
     private static void cut(Path file) throws IOException {

@@ -1,10 +1,15 @@
 package tipfleet.coordinator.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.LogPosition;
 import tipfleet.protocol.chain.Chain;
@@ -32,6 +37,7 @@ public final class ArchiveBackup {
     private final Archive source;
     private final Archive copy;
     private final FleetId fleet;
+    private boolean released;
 
     /** What the copy restores to, and how many older objects neither side has a sound file of. */
     public record Result(Chain chain, long losses) {}
@@ -52,7 +58,7 @@ public final class ArchiveBackup {
      */
     public Result run(Path scratch, Duration patience) throws IOException {
         refuseOtherHistory();
-        source.put(ArchiveKeys.HOLD, new byte[0], TIMEOUT);
+        hold();
         // In this order, a fleet that records its tips has no catalog that is later than the record.
         Catalog catalog = new ArchivedCatalogs(source).read();
         ArchiveRecords.Stored record = ArchiveRecords.newestStored(source, LogPosition.START);
@@ -90,8 +96,22 @@ public final class ArchiveBackup {
     }
 
     /** Lets the fleet delete replaced history again. Any thread may call it. */
-    public void release() throws IOException {
+    public synchronized void release() throws IOException {
+        released = true;
         source.delete(ArchiveKeys.HOLD, TIMEOUT);
+    }
+
+    /** One place may have many names, so the hold's content tells whether the copy is the source. */
+    private synchronized void hold() throws IOException {
+        if (released) {
+            throw new InterruptedIOException("the backup was interrupted");
+        }
+        byte[] content = UUID.randomUUID().toString().getBytes(UTF_8);
+        source.put(ArchiveKeys.HOLD, content, TIMEOUT);
+        if (copy.marker(TIMEOUT).isPresent()
+                && Arrays.equals(content, copy.get(ArchiveKeys.HOLD, TIMEOUT).orElse(null))) {
+            throw refusal("is the source itself");
+        }
     }
 
     /** A fleet that runs on the copy first stores a claim there, and claims are never deleted. */

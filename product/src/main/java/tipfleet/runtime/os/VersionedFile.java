@@ -1,10 +1,10 @@
 package tipfleet.runtime.os;
 
-import java.nio.channels.ClosedChannelException;
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,7 +2,10 @@ package tipfleet.storage.archive;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +19,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +56,13 @@ public final class RcloneStore implements ObjectStore {
 
     private final String root;
     private final Path scratch;
+    private final TimedCalls calls;
 
     /** @param scratch a folder for what the program reads, and for its errors */
     public RcloneStore(String path, Path scratch) {
         root = path.endsWith("/") || path.endsWith(":") ? path : path + "/";
         this.scratch = scratch;
+        calls = new TimedCalls(root);
     }
 
     public static boolean isRemote(String path) {
@@ -110,12 +117,12 @@ public final class RcloneStore implements ObjectStore {
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
         // Written here and not by the program, so that a full local disk is not taken for a failure of the store.
-        Optional<byte[]> content = get(key, timeout);
-        Files.deleteIfExists(target);
-        if (content.isPresent()) {
-            Files.write(target, content.get());
-        }
-        return content.isPresent();
+        return calls.download(
+                key,
+                target,
+                timeout.plus(START).multipliedBy(2),
+                out -> run(new byte[0], out, timeout, "cat", "--", path(key))
+                        && (Files.size(target) > 0 || stat(key, timeout).isPresent()));
     }
 
     @Override
@@ -163,7 +170,9 @@ public final class RcloneStore implements ObjectStore {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        calls.close();
+    }
 
     @Override
     public String toString() {
@@ -196,6 +205,13 @@ public final class RcloneStore implements ObjectStore {
 
     /** What it printed, or nothing if it found no such file or folder. */
     private Optional<byte[]> run(byte[] input, Duration timeout, String... words) throws ArchiveAwayException {
+        ByteArrayOutputStream printed = new ByteArrayOutputStream();
+        return run(input, printed, timeout, words) ? Optional.of(printed.toByteArray()) : Optional.empty();
+    }
+
+    /** Returns false if it found no such file or folder. An unchecked failure of the stream is passed on as it is. */
+    private boolean run(byte[] input, OutputStream printed, Duration timeout, String... words)
+            throws ArchiveAwayException {
         List<String> command = new ArrayList<>(List.of("rclone"));
         command.addAll(List.of(words));
         String name = UUID.randomUUID().toString();
@@ -206,22 +222,30 @@ public final class RcloneStore implements ObjectStore {
                     .redirectInput(Files.write(in, input).toFile())
                     .redirectError(errors.toFile())
                     .start();
-            FutureTask<byte[]> out = new FutureTask<>(process.getInputStream()::readAllBytes);
+            FutureTask<Long> out =
+                    new FutureTask<>(() -> process.getInputStream().transferTo(printed));
             Thread.ofPlatform().daemon().start(out);
             try {
-                if (!process.waitFor(timeout.plus(START))) {
-                    throw new IOException("it did not end in time");
+                Deadline deadline = Deadline.after(timeout.plus(START));
+                out.get(deadline.left().toNanos(), TimeUnit.NANOSECONDS);
+                if (!process.waitFor(deadline.left())) {
+                    throw new TimeoutException();
                 } else if (process.exitValue() != 0 && !NOT_FOUND.contains(process.exitValue())) {
                     throw new IOException(Files.readString(errors).strip());
                 }
-                return process.exitValue() == 0 ? Optional.of(out.get()) : Optional.empty();
+                return process.exitValue() == 0;
             } finally {
                 process.destroy();
                 for (Path file : List.of(in, errors)) {
                     Files.deleteIfExists(file);
                 }
             }
+        } catch (TimeoutException e) {
+            throw ArchiveAwayException.of("run rclone " + words[0], root, "it did not end in time", e);
         } catch (IOException | ExecutionException e) {
+            if (e.getCause() instanceof UncheckedIOException local) {
+                throw local;
+            }
             throw ArchiveAwayException.of("run rclone " + words[0], root, String.valueOf(e.getMessage()), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

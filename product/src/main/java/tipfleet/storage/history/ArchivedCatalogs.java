@@ -159,11 +159,18 @@ public final class ArchivedCatalogs {
                 read(archive.listAll(PREFIX, TIMEOUT), Map.of(), () -> TIMEOUT).values());
     }
 
+    /** For a backup's copy, which has no earlier catalog to fall back on if this one is damaged. */
+    void putTwice(Catalog catalog) throws IOException {
+        put(catalog);
+        byte[] content = content(catalog);
+        archive.put(key(catalog, content) + "-again", content, TIMEOUT);
+    }
+
     /** For a backup's copy, which has one catalog. */
     void deleteAllBut(Catalog kept) throws IOException {
         String key = key(kept, content(kept));
         for (Listed other : list()) {
-            if (!other.key().equals(key)) {
+            if (!other.key().startsWith(key)) {
                 archive.delete(other.key(), TIMEOUT);
             }
         }

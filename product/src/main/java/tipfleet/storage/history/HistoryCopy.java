@@ -69,7 +69,7 @@ public final class HistoryCopy {
 
     /** Copies objects that are small and need no check, under that prefix. */
     public void copyAll(String prefix) throws IOException {
-        copier.mirror(prefix, (_, _) -> {});
+        copier.mirrorUnchecked(prefix);
     }
 
     /**
@@ -93,7 +93,7 @@ public final class HistoryCopy {
     /** Makes the catalog the copy's. Call it just before the record is written. */
     public void commit() throws IOException {
         if (catalog.top() != null) {
-            new ArchivedCatalogs(copy).put(catalog);
+            new ArchivedCatalogs(copy).putTwice(catalog);
         }
     }
 

@@ -4,14 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tipfleet.storage.archive.Checksum;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.archive.ReadBack;
@@ -49,15 +50,34 @@ final class ObjectCopier {
      * @return the sizes of the objects that the copy has now, less any that were found damaged
      */
     Map<String, Long> mirror(String prefix, Check check) throws IOException {
+        return mirror(prefix, check, check);
+    }
+
+    /** The same for small objects of any format. The copy's is replaced only if it is the source's, cut short. */
+    void mirrorUnchecked(String prefix) throws IOException {
+        var _ = mirror(prefix, (_, _) -> {}, this::requireUncut);
+    }
+
+    private void requireUncut(String key, Path file) throws IOException {
+        byte[] held = Files.readAllBytes(file);
+        if (source.get(key, TIMEOUT)
+                .filter(offered -> held.length < offered.length && Arrays.mismatch(held, offered) == held.length)
+                .isPresent()) {
+            throw new DamagedFileException(key + " is cut short");
+        }
+    }
+
+    private Map<String, Long> mirror(String prefix, Check ofSource, Check ofCopy) throws IOException {
         Map<String, Long> offered = sizes(source, prefix);
         Map<String, Long> held = sizes(copy, prefix);
-        List<String> differing = new TreeSet<>(offered.keySet())
-                .stream()
-                        .filter(key -> !Objects.equals(offered.get(key), held.get(key)))
-                        .toList();
+        List<String> differing = Stream.concat(offered.keySet().stream(), held.keySet().stream())
+                .distinct()
+                .sorted()
+                .filter(key -> !Objects.equals(offered.get(key), held.get(key)))
+                .toList();
         List<Optional<Long>> secured = Parallel.map(differing, TRANSFERS_AT_ONCE, key -> {
-            Optional<Long> kept = held.containsKey(key) ? inspectCopy(key, check) : Optional.empty();
-            return kept.isPresent() ? kept : transfer(key, check);
+            Optional<Long> kept = held.containsKey(key) ? inspectCopy(key, ofCopy) : Optional.empty();
+            return kept.isPresent() || !offered.containsKey(key) ? kept : transfer(key, ofSource);
         });
         for (int i = 0; i < differing.size(); i++) {
             String key = differing.get(i);

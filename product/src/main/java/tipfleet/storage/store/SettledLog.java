@@ -1,6 +1,5 @@
 package tipfleet.storage.store;
 
-import tipfleet.storage.blockfile.DamagedFileException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.runtime.os.DurableFiles;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.SettledRecord;
 
 /**
