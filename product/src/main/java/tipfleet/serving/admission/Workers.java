@@ -1,5 +1,6 @@
 package tipfleet.serving.admission;
 
+import java.net.InetAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -7,45 +8,51 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** Threads for work that may be too long for an event loop, with a bounded backlog. */
+/** Threads for work that may be too long for an event loop, with a bounded backlog. Clients share both fairly. */
 public final class Workers {
     /** Room for 1,000 small jobs, or fewer with large bodies. */
     private static final int BACKLOG_BYTES = 16 << 20;
 
     private static final int JOB_BYTES = 16 << 10;
 
-    private final Semaphore room = new Semaphore(BACKLOG_BYTES);
+    private final FairBudget room = new FairBudget(BACKLOG_BYTES);
+    private final FairTurns turns;
     private final Executor pool;
 
-    private Workers(Executor pool) {
+    private Workers(FairTurns turns, Executor pool) {
+        this.turns = turns;
         this.pool = pool;
     }
 
+    /** One client gets no more threads than that. Others have a reserve beside them. */
     public static Workers threads(int count, ThreadFactory factory) {
-        var pool = new ThreadPoolExecutor(count, count, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+        FairTurns turns = new FairTurns(count);
+        int size = turns.mostAtOnce();
+        var pool = new ThreadPoolExecutor(size, size, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
         // Idle threads end by themselves, so there is nothing to shut down, and no job is ever dropped with its pin.
         pool.allowCoreThreadTimeOut(true);
-        return new Workers(pool);
+        return new Workers(turns, pool);
     }
 
     /** Runs each job on a thread of its own, for jobs that mostly wait for other machines. */
     public static Workers virtualThreads() {
-        return new Workers(Thread::startVirtualThread);
+        return new Workers(new FairTurns(2 * BACKLOG_BYTES / JOB_BYTES), Thread::startVirtualThread);
     }
 
-    /** Runs the job, unless the backlog is full. */
-    public boolean offer(int bodyBytes, Runnable job) {
+    /** Runs the job, unless the backlog has no room for that client. */
+    public boolean offer(InetAddress client, int bodyBytes, Runnable job) {
         int weight = Math.min(BACKLOG_BYTES, JOB_BYTES + bodyBytes);
-        if (!room.tryAcquire(weight)) {
+        if (!room.tryTake(client, weight)) {
             return false;
         }
-        pool.execute(() -> {
+        turns.take(client, () -> pool.execute(() -> {
             try {
                 job.run();
             } finally {
-                room.release(weight);
+                room.add(client, -weight);
+                turns.release(client);
             }
-        });
+        }));
         return true;
     }
 }

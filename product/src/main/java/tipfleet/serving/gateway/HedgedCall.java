@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -360,6 +361,11 @@ final class HedgedCall implements ProofQueue.Waiter {
                 forwarder.watch(HedgedCall.this);
                 advance(nowNanos, false);
             }
+        }
+
+        @Override
+        public InetAddress client() {
+            return recipient.client();
         }
 
         @Override

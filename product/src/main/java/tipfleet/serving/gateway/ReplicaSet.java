@@ -1,5 +1,6 @@
 package tipfleet.serving.gateway;
 
+import tipfleet.serving.admission.FairBudget;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,7 +16,6 @@ import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;
 import tipfleet.serving.gateway.ShareDealer.Health;
-import tipfleet.serving.link.ByteBudget;
 
 /**
  * Which replicas a gateway uses, and what the {@link ReplicaPool}s of its event loops know together. Any thread may use it.
@@ -32,7 +32,7 @@ final class ReplicaSet implements AutoCloseable {
 
     final Network network;
     final Witnesses witnesses;
-    final ByteBudget largeAnswers = new ByteBudget(ARRIVING_BYTES);
+    final FairBudget largeAnswers = new FairBudget(ARRIVING_BYTES);
 
     private final List<ReplicaPool> pools = new CopyOnWriteArrayList<>();
     private final ScheduledExecutorService dealing =

@@ -198,7 +198,7 @@ final class ClientConnection {
         }
         // A small last part may be borrowed, so it is done here and now.
         boolean taken = plain.bytes().remaining() > Recipient.PIECE_BYTES
-                && port.compressors.offer(plain.bytes().remaining(), () -> {
+                && port.compressors.offer(client, plain.bytes().remaining(), () -> {
                     if (pending.isWaiting()) {
                         Outgoing compressed = plain.compressed(gzip, Deflater.BEST_SPEED);
                         dispatcher.execute(() -> then.accept(compressed));

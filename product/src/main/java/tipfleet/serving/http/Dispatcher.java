@@ -154,7 +154,7 @@ final class Dispatcher {
     }
 
     private void scrape(PendingRequest pending) {
-        boolean taken = port.scrapers.offer(0, () -> {
+        boolean taken = port.scrapers.offer(pending.client(), 0, () -> {
             try {
                 byte[] text = pending.isWaiting() ? port.metrics.scrape() : new byte[0];
                 execute(() -> pending.respond(text.length, out -> responses.metrics(out, pending, text)));

@@ -1,5 +1,7 @@
 package tipfleet.serving.link;
 
+import tipfleet.serving.admission.FairBudget;
+import java.net.InetAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -63,6 +65,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private final ArrayDeque<LinkCall> sending = new ArrayDeque<>();
     private final Runnable flush = this::flush;
 
+    private InetAddress client;
     private long epoch;
     private @Nullable Hash block;
     private @Nullable ByteBuf batch;
@@ -79,6 +82,7 @@ final class GatewayLink extends LinkFrames.Reader {
         this.channel = channel;
         this.replica = replica;
         this.backend = backend;
+        client = FairBudget.clientOf(channel);
     }
 
     static void install(Channel channel, LinkUpgrade replica, Backend backend) {
@@ -89,7 +93,7 @@ final class GatewayLink extends LinkFrames.Reader {
         channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS, TimeUnit.SECONDS), link);
         int start = LinkFrames.begin(link.out(), LinkFrames.NAME);
         LinkFrames.writeText(link.out(), replica.replicaId);
-        link.out().writeLong(Machine.ID);
+        link.out().writeLong(Machine.ID).writeBoolean(true);
         link.endFrame(start);
     }
 
@@ -104,6 +108,7 @@ final class GatewayLink extends LinkFrames.Reader {
                 epoch = fields.readLong();
                 block = LinkFrames.readHash(fields);
             }
+            case LinkFrames.CLIENT -> client = LinkFrames.readAddress(fields);
             case LinkFrames.CALL -> accept(fields);
             case LinkFrames.CANCEL -> {
                 LinkCall call = calls.remove(fields.readInt());
@@ -158,7 +163,7 @@ final class GatewayLink extends LinkFrames.Reader {
             throw new CorruptedFrameException("a call before any tip");
         }
         if (Router.route(method, target) instanceof Route.Gated route) {
-            LinkCall call = new LinkCall(id, new Call(route, target, position, body), epoch, block);
+            LinkCall call = new LinkCall(id, new Call(route, target, position, body), client, epoch, block);
             calls.put(id, call);
             arrived.add(call);
         } else {
@@ -229,7 +234,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private void finishSending() {
         LinkCall call = sending.remove();
         calls.remove(call.id);
-        replica.largeAnswers.giveBack(call.rest.limit());
+        replica.largeAnswers.add(call.client, -call.rest.limit());
     }
 
     private ByteBuf out() {
@@ -279,6 +284,7 @@ final class GatewayLink extends LinkFrames.Reader {
     private final class LinkCall implements Recipient {
         final int id;
         final Call call;
+        final InetAddress client;
         final long epoch;
         final Hash block;
         final long arrivedNanos = System.nanoTime();
@@ -287,7 +293,8 @@ final class GatewayLink extends LinkFrames.Reader {
         /** What is left to send of a large body. */
         ByteBuffer rest = NOTHING;
 
-        LinkCall(int id, Call call, long epoch, Hash block) {
+        LinkCall(int id, Call call, InetAddress client, long epoch, Hash block) {
+            this.client = client;
             this.id = id;
             this.call = call;
             this.epoch = epoch;
@@ -297,6 +304,11 @@ final class GatewayLink extends LinkFrames.Reader {
         @Override
         public boolean isWaiting() {
             return waiting;
+        }
+
+        @Override
+        public InetAddress client() {
+            return client;
         }
 
         @Override
@@ -310,7 +322,7 @@ final class GatewayLink extends LinkFrames.Reader {
         public void answered(@Nullable TipName tip, Answer answer) {
             ByteBuffer body = answer.body().slice();
             boolean large = body.limit() > PIECE_BYTES;
-            if (!waiting || (large && !replica.largeAnswers.tryTake(body.limit()))) {
+            if (!waiting || (large && !replica.largeAnswers.tryTake(client, body.limit()))) {
                 refused(Refusals.OVERLOADED);
                 return;
             }

@@ -1,5 +1,8 @@
 package tipfleet.serving.link;
 
+import io.netty.buffer.ByteBufUtil;
+import java.net.UnknownHostException;
+import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -17,10 +20,11 @@ import tipfleet.runtime.net.ChannelFailures;
  * <pre>
  * gateway  QUESTION number[8]                           begins each write; asks for a CLOCK with the replica's next
  *          TIP      epoch[8] hash[32]                   the calls that follow are answered from this block
+ *          CLIENT   address[4 or 16]                    whose they are; sent only if NAME has takesClients
  *          CALL     id[4] isRpc[1] target position body
  *          CANCEL   id[4]
  *          PING                                         asks for a STATUS
- * replica  NAME     id machine[8]                       its first frame
+ * replica  NAME     id machine[8] takesClients[1]       its first frame; 0.5.0 ends it after the machine
  *          CLOCK    question[8] reading[8]              for the gateway's lease: see ClockWitness
  *          STATUS   ready[1] ledgerLost[1] ticks[1]     also whenever it changes; see PacketRate
  *          ANSWER   id[4] status[2] namesTip[1] length[4] the body, unless it is longer than a piece
@@ -45,6 +49,7 @@ final class LinkFrames {
     static final byte COSTLY = 10;
     static final byte QUESTION = 11;
     static final byte CLOCK = 12;
+    static final byte CLIENT = 13;
 
     /** Far more than the largest request body, or a piece. */
     private static final int MAX_FRAME_BYTES = 16 << 20;
@@ -78,6 +83,14 @@ final class LinkFrames {
 
     static Hash readHash(ByteBuf in) {
         return new Hash(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    }
+
+    static InetAddress readAddress(ByteBuf in) {
+        try {
+            return InetAddress.getByAddress(ByteBufUtil.getBytes(in));
+        } catch (UnknownHostException e) {
+            throw new CorruptedFrameException(e);
+        }
     }
 
     /** One end of a link. A failure closes the link, and is logged unless it is the network's. */

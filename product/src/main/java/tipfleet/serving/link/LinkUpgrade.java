@@ -1,5 +1,6 @@
 package tipfleet.serving.link;
 
+import tipfleet.serving.admission.FairBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequest;
@@ -25,7 +26,7 @@ public final class LinkUpgrade implements Upgrade {
     final String replicaId;
     final Answers answers;
     final QueryMetrics metrics;
-    final ByteBudget largeAnswers = new ByteBudget(MAX_QUEUED_BYTES);
+    final FairBudget largeAnswers = new FairBudget(MAX_QUEUED_BYTES);
     final PacketRate packets =
             new PacketRate(Runtime.getRuntime().availableProcessors(), Headroom::idleShare, System.nanoTime());
     private final Network network;

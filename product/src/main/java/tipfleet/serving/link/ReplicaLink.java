@@ -1,5 +1,7 @@
 package tipfleet.serving.link;
 
+import java.net.InetAddress;
+import tipfleet.serving.admission.FairBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -64,6 +66,9 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** Hears of one call, until it is cancelled. */
     public interface Caller {
+        /** Whose call it is. */
+        InetAddress client();
+
         /** The replica has found the call to be costly, or its large answer has begun to arrive. */
         void turnedCostly();
 
@@ -76,7 +81,7 @@ public final class ReplicaLink implements AutoCloseable {
 
     private final Endpoint endpoint;
     private final LinkPacer pacer;
-    private final ByteBudget largeAnswers;
+    private final FairBudget largeAnswers;
     private final LinkWitness witness;
     private final Dialer dialer;
     private final long createdNanos = System.nanoTime();
@@ -86,6 +91,8 @@ public final class ReplicaLink implements AutoCloseable {
     private @Nullable Channel channel;
     private @Nullable ByteBuf batch;
     private @Nullable TipId namedTip;
+    private @Nullable InetAddress namedClient;
+    private boolean takesClients;
     private int lastId;
     private int flushedId;
     private boolean flushDue;
@@ -111,7 +118,7 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** @param largeAnswers bounds those that are arriving, over all links */
     public ReplicaLink(
-            Network network, LinkPacer pacer, Endpoint endpoint, ByteBudget largeAnswers, Witnesses witnesses) {
+            Network network, LinkPacer pacer, Endpoint endpoint, FairBudget largeAnswers, Witnesses witnesses) {
         this.endpoint = endpoint;
         this.pacer = pacer;
         this.witness = new LinkWitness(witnesses, pacer.loop, this::askForReply);
@@ -202,6 +209,11 @@ public final class ReplicaLink implements AutoCloseable {
             int start = LinkFrames.begin(out, LinkFrames.TIP);
             LinkFrames.writeHash(out.writeLong(tip.epoch()), tip.hash());
             LinkFrames.end(out, start);
+        }
+        if (takesClients && !caller.client().equals(namedClient)) {
+            namedClient = caller.client();
+            int start = LinkFrames.begin(out, LinkFrames.CLIENT);
+            LinkFrames.end(out.writeBytes(namedClient.getAddress()), start);
         }
         lastId += lastId + 1 == NOT_SENT ? 2 : 1;
         int start = LinkFrames.begin(out, LinkFrames.CALL);
@@ -348,6 +360,8 @@ public final class ReplicaLink implements AutoCloseable {
         batch = null;
         channel = null;
         namedTip = null;
+        namedClient = null;
+        takesClients = false;
         pinging = false;
         owesReply = false;
         flushedId = lastId;
@@ -360,7 +374,7 @@ public final class ReplicaLink implements AutoCloseable {
         lost.values().forEach(caller -> caller.refused(BROKEN));
     }
 
-    private record Arriving(boolean namesTip, Status status, ByteBuffer body) {}
+    private record Arriving(InetAddress client, boolean namesTip, Status status, ByteBuffer body) {}
 
     private final class Replies extends LinkFrames.Reader {
         private final IntObjectMap<Arriving> arriving = new IntObjectHashMap<>();
@@ -378,6 +392,7 @@ public final class ReplicaLink implements AutoCloseable {
                 case LinkFrames.NAME -> {
                     replicaId = LinkFrames.readText(fields);
                     witness.opened(fields.readLong());
+                    takesClients = fields.isReadable() && fields.readBoolean();
                 }
                 case LinkFrames.CLOCK -> witness.heard(fields);
                 case LinkFrames.STATUS -> told(ReplicaStatus.read(fields));
@@ -427,8 +442,8 @@ public final class ReplicaLink implements AutoCloseable {
             }
             if (length == fields.readableBytes()) {
                 caller.answered(namesTip, new Answer(status, ByteBuffer.wrap(ByteBufUtil.getBytes(fields))));
-            } else if (largeAnswers.tryTake(length)) {
-                arriving.put(id, new Arriving(namesTip, status, ByteBuffer.allocate(length)));
+            } else if (largeAnswers.tryTake(caller.client(), length)) {
+                arriving.put(id, new Arriving(caller.client(), namesTip, status, ByteBuffer.allocate(length)));
                 caller.turnedCostly();
             } else {
                 cancel(id);
@@ -453,7 +468,8 @@ public final class ReplicaLink implements AutoCloseable {
         private void forgetCancelled() {
             for (int id : List.copyOf(arriving.keySet())) {
                 if (callers.get(id) == null) {
-                    largeAnswers.giveBack(arriving.remove(id).body().capacity());
+                    Arriving ended = arriving.remove(id);
+ largeAnswers.add(ended.client(), -ended.body().capacity());
                 }
             }
         }

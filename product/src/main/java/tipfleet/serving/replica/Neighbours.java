@@ -1,5 +1,6 @@
 package tipfleet.serving.replica;
 
+import tipfleet.serving.admission.FairBudget;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
-import tipfleet.serving.link.ByteBudget;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
 
@@ -72,7 +72,7 @@ final class Neighbours implements AutoCloseable {
         keepOnly(wanted);
         for (Endpoint neighbour : wanted) {
             links.computeIfAbsent(
-                            neighbour, _ -> new ReplicaLink(network, pacer, neighbour, new ByteBudget(0), witnesses))
+                            neighbour, _ -> new ReplicaLink(network, pacer, neighbour, new FairBudget(0), witnesses))
                     .check(System.nanoTime(), Timing.SECOND);
         }
     }

@@ -1,5 +1,6 @@
 package tipfleet.serving.upstream;
 
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,12 +54,14 @@ final class NodeCalls {
     }
 
     private final UpstreamNode node;
+    private final InetAddress client;
     private final BooleanSupplier clientWaits;
 
     /** The longest that a call has waited in vain. Later calls that would wait no longer are not made. */
     private final AtomicLong silentNanos = new AtomicLong();
 
-    NodeCalls(UpstreamNode node, BooleanSupplier clientWaits) {
+    NodeCalls(UpstreamNode node, InetAddress client, BooleanSupplier clientWaits) {
+ this.client = client;
         this.node = node;
         this.clientWaits = clientWaits;
     }
@@ -66,7 +69,7 @@ final class NodeCalls {
     /** Runs the call at that block, which a node on another branch, or behind, cannot mistake for any other. */
     CallOutcome pinned(Call call, BlockName block, BlockName tip) throws InterruptedException {
         CallOutcome outcome = byHash(call, block, tip);
-        return outcome.ofTip() && node.isAnvil()
+        return outcome.ofTip() && node.isAnvil(client)
                 ? new AnvilCalls(this::result, block).checked(outcome, () -> byHash(call, block, tip))
                 : outcome;
     }
@@ -164,7 +167,7 @@ final class NodeCalls {
             return NodeReply.NOT_TAKEN;
         }
         long startNanos = System.nanoTime();
-        NodeReply asked = node.call(call, patience);
+        NodeReply asked = node.call(client, call, patience);
         if (asked.reply().isEmpty() && System.nanoTime() - startNanos >= patience.toNanos()) {
             silentNanos.accumulateAndGet(patience.toNanos(), Math::max);
         }

@@ -1,5 +1,6 @@
 package tipfleet.serving.upstream;
 
+import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.channel.EventLoop;
@@ -119,7 +120,7 @@ public final class Upstream implements AutoCloseable {
                     return without;
                 }
                 Merged merged = request.answer(
-                        batch -> post(batch, recipient, memory), new NodeCalls(node, recipient::isWaiting), memory);
+                        batch -> post(batch, recipient, memory), new NodeCalls(node, recipient.client(), recipient::isWaiting), memory);
                 Status status = merged.body().length == 0 ? Status.NO_CONTENT : Status.OK;
                 return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));
             } catch (RefusalException e) {
@@ -138,7 +139,7 @@ public final class Upstream implements AutoCloseable {
             if (!client.isWaiting()) {
                 throw new RefusalException(Refusals.HUNG_UP);
             }
-            AwaitedAnswer awaited = new AwaitedAnswer(memory);
+            AwaitedAnswer awaited = new AwaitedAnswer(client.client(), memory);
             onLoop(() -> replicas.answer(Call.rpc(batch), awaited));
             return awaited.get();
         }
@@ -153,10 +154,17 @@ public final class Upstream implements AutoCloseable {
         private record Given(@Nullable TipName tip, Answer answer) {}
 
         private final CompletableFuture<Given> given = new CompletableFuture<>();
+        private final InetAddress client;
         private final RequestMemory memory;
 
-        AwaitedAnswer(RequestMemory memory) {
+        AwaitedAnswer(InetAddress client, RequestMemory memory) {
+ this.client = client;
             this.memory = memory;
+        }
+
+        @Override
+        public InetAddress client() {
+            return client;
         }
 
         @Override

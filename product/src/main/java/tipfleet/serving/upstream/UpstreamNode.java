@@ -1,5 +1,7 @@
 package tipfleet.serving.upstream;
 
+import tipfleet.serving.admission.FairTurns;
+import java.net.InetAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -39,7 +41,7 @@ final class UpstreamNode implements AutoCloseable {
     private record Name(boolean isAnvil, long untilNanos) {}
 
     private final RpcEndpoint endpoint;
-    private final Semaphore slots = new Semaphore(MAX_CALLS_AT_ONCE, true);
+    private final FairTurns slots = new FairTurns(MAX_CALLS_AT_ONCE);
     private final AtomicBoolean answering = new AtomicBoolean(true);
     private volatile Name name = new Name(false, System.nanoTime());
 
@@ -58,8 +60,8 @@ final class UpstreamNode implements AutoCloseable {
     }
 
     /** Waits that long for a turn, and as long again for the node. */
-    NodeReply call(RpcCall call, Duration patience) throws InterruptedException {
-        if (!slots.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+    NodeReply call(InetAddress client, RpcCall call, Duration patience) throws InterruptedException {
+        if (!slots.tryTake(client, patience)) {
             return NodeReply.NOT_TAKEN;
         }
         try {
@@ -81,15 +83,15 @@ final class UpstreamNode implements AutoCloseable {
         } catch (IOException e) {
             return failed(String.valueOf(e.getMessage()), true);
         } finally {
-            slots.release();
+            slots.release(client);
         }
     }
 
     /** A node that does not say is taken for what it was before. */
-    boolean isAnvil() throws InterruptedException {
+    boolean isAnvil(InetAddress client) throws InterruptedException {
         Name known = name;
         if (System.nanoTime() - known.untilNanos() >= 0) {
-            Optional<Boolean> said = call(RpcCall.of("web3_clientVersion"), NAME_PATIENCE)
+            Optional<Boolean> said = call(client, RpcCall.of("web3_clientVersion"), NAME_PATIENCE)
                     .reply()
                     .map(reply -> reply.path("result").stringValue("").startsWith("anvil/"));
             Duration lasts = said.isPresent() ? NAME_LASTS : NAME_PATIENCE;

@@ -1,5 +1,8 @@
 package tipfleet.serving.answer;
 
+import tipfleet.serving.gateway.TestGateway;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.api.Sample.A9;
 import static tipfleet.serving.api.Sample.BOB;
@@ -26,7 +29,6 @@ import tipfleet.serving.http.Wire;
 import tipfleet.storage.history.HistoryUnavailableException;
 import tipfleet.storage.history.NotCoveredException;
 import tipfleet.storage.history.SlowReads;
-import tipfleet.testing.KnownIssue;
 
 /** Queries that cannot be answered on the event loop, and the cheap ones beside them. */
 class OffloadTest {
@@ -229,18 +231,25 @@ class OffloadTest {
         assertThat(replica.get("/v1/blocks/8").status()).isEqualTo(200);
     }
 
-    @Test
-    void oneClientsCostlyCallsLeaveATurnForAnothers() throws IOException {
-        replica.snapshot.duringRead = () -> {
-            ReadMeter.charge(16 << 20);
-            disk.acquireUninterruptibly();
-        };
-        replica.connect().send(BLOCK.repeat(2));
-        eventually().until(() -> disk.getQueueLength() == 2);
-        replica.snapshot.duringRead = () -> ReadMeter.charge(300 << 10);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneClientsCostlyCallsLeaveATurnForAnothers(boolean throughGateway) throws IOException {
+        try (TestGateway gateway = TestGateway.inFrontOf(replica)) {
+            int port = throughGateway ? gateway.port() : replica.server.port();
+            replica.snapshot.duringRead = () -> {
+                ReadMeter.charge(16 << 20);
+                disk.acquireUninterruptibly();
+            };
+            try (Wire _ = new Wire(port).send(BLOCK.repeat(2));
+                    Wire other = new Wire(port, "127.0.0.2")) {
+                eventually().until(() -> disk.getQueueLength() == 2);
+                replica.snapshot.duringRead = () -> ReadMeter.charge(300 << 10);
 
-        int status = replica.connect("127.0.0.2").send(BLOCK).read().status();
+                int status = other.send(BLOCK).read().status();
+                freeReads();
 
-        KnownIssue.shows(() -> assertThat(status).isEqualTo(200));
+                assertThat(status).isEqualTo(200);
+            }
+        }
     }
 }

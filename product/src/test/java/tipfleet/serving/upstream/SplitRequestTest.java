@@ -144,7 +144,7 @@ class SplitRequestTest {
         };
         RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress());
 
-        assertThatThrownBy(() -> request.answer(echo, new NodeCalls(node, () -> true), memory))
+        assertThatThrownBy(() -> request.answer(echo, new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true), memory))
                 .hasMessageContaining("eth_getBlockByHash");
     }
 
@@ -174,7 +174,7 @@ class SplitRequestTest {
             return JSON.readTree(new SplitRequest(request)
                     .answer(
                             _ -> new ReplicaReplies(TIP, Collections.nCopies(count, local)),
-                            new NodeCalls(node, () -> true),
+                            new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true),
                             memory)
                     .body());
         }
