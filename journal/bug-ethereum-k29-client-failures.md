@@ -4,11 +4,13 @@ Found by a model that tested the Ethereum connectors. The manual admitted both.
 
 **The poller.** It learns a height, and asks for its logs after a fork has made the chain shorter. That was -32602, as from a node. A
 replica now refuses a range up to a height that one of its tips has had, until the chain has it again, and ethers retries. The rest of
-that batch waits with it. A replica that started after the fork does not know, and gives the error.
+that batch waits with it. A replica that started after the fork gave the error, until it took the height from the served blocks that the coordinator's chain remembers.
 `WebSocketTest.logsOfAHeightThatAShorterForkTookAwayAreRefusedAndThoseOfAHigherOneAreAnError` and
 `GateTest.aTipBelowAnEarlierOneKnowsHowHighTheChainWas` show it.
 
-**The send stays.** If the node takes a transaction and its reply does not come, only the node can say what happened, and it is not
-answering. Waiting longer moves the limit, and a refusal would claim that nothing was sent. The gateway now at least [tells that
-case](bug-ethereum-batch-shares-one-deadline.md) from a send that was never made. `SplitRequestTest.aSendWhoseReplyIsLostHasAKnownFate`
-shows it, as a known issue.
+**The send.** If the node took a transaction and its reply did not come, the client got -32603. The gateway now sends it again, and after an error or no reply asks the node for
+its hash, with 2 s for each. `SplitRequestTest.aSendWhoseReplyIsLostHasAKnownFate` shows both ways. The second send's error is never passed on as the verdict: "nonce too low" may
+be the first send's doing, and a wallet that believed it would pay again.
+
+**What stays.** If the node answers neither call, or gives an error and does not show the transaction, only it can know what happened. Waiting longer moves the limit, and a refusal would claim that nothing
+was sent. A transaction that is sent with its blobs is not looked up rightly, so only the second send can settle it. `aSendToANodeThatNeverAnswersAgainHasAKnownFate` shows the first, as a known issue.

@@ -48,7 +48,7 @@ public interface TipGate {
     /**
      * Leave to answer from this tip. Closing it releases one pin of the snapshot.
      *
-     * @param highestHeight of the tips that this process has had, which is above this one's after a fork to a shorter branch.
+     * @param highestHeight of the tips that this process has heard of, which is above this one's after a fork to a shorter branch.
      *     Replicas differ in it, so only a refusal may depend on it
      */
     record Admitted(Tip tip, Snapshot snapshot, long highestHeight) implements Admission, AutoCloseable {

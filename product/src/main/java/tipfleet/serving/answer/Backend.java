@@ -28,6 +28,11 @@ public interface Backend {
         return false;
     }
 
+    /** Whether it may look a transaction up in that node's pool, which takes a second at most. */
+    default boolean mayAskPool(byte[] body) {
+        return false;
+    }
+
     /** Whether this request may send a transaction. Once it has begun, the port must not tell its client to retry. */
     default boolean maySend(byte[] body) {
         return false;

@@ -248,7 +248,7 @@ final class ClientConnection {
             dispatcher.responses.refusal(writer, pending, refused);
         } else if (open.isEventStream()) {
             endStream(refused);
-        } else if (!open.outlivesRefusal(System.nanoTime())) {
+        } else if (!open.outlivesRefusal(System.nanoTime(), port.limits)) {
             drop("unfinished_result");
         }
     }

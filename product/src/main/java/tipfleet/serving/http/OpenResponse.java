@@ -1,6 +1,5 @@
 package tipfleet.serving.http;
 
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.Timing;
 import tipfleet.serving.api.Route;
@@ -11,8 +10,8 @@ import tipfleet.serving.api.Turn;
  * result in parts. Its event loop owns it.
  */
 final class OpenResponse {
-    /** A part that is refused is asked for again each second, since the client can no longer be told to retry. */
-    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** A part that is refused is asked for again each second, since the client can no longer be told to retry. By default that lasts a minute. */
+    private static final int PATIENCE_IN_STALLS = 6;
 
     /** What each turn asks again. */
     final ParsedRequest request;
@@ -48,9 +47,9 @@ final class OpenResponse {
     }
 
     /** Counts a refusal, and returns whether the part may be asked for again. */
-    boolean outlivesRefusal(long nowNanos) {
+    boolean outlivesRefusal(long nowNanos, QueryLimits limits) {
         refusedSinceNanos = Math.min(refusedSinceNanos, nowNanos);
-        return nowNanos - refusedSinceNanos < PATIENCE_NANOS;
+        return nowNanos - refusedSinceNanos < PATIENCE_IN_STALLS * limits.stallTimeout().toNanos();
     }
 
     /** A turn that is under way may be too early for a new tip, so another follows it. */

@@ -1,5 +1,6 @@
 package tipfleet.serving.replica;
 
+import tipfleet.protocol.chain.Chain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,6 +96,11 @@ final class Gate implements TipGate {
 
     ServingState standing() {
         return view.standing();
+    }
+
+    /** The chain remembers the tips from before this process started. */
+    void chainChanged(Chain chain) {
+        chain.served().forEach(block -> highestHeight = Math.max(highestHeight, block.height()));
     }
 
     /** Pins each new tip now, because the store cannot make its snapshot once later blocks have settled. */

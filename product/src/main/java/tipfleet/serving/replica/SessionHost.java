@@ -125,6 +125,7 @@ final class SessionHost {
     private final class Effects implements SessionEffects {
         @Override
         public void chainChanged(StampedChain copy) {
+            gate.chainChanged(copy.chain());
             listener.chainChanged(copy);
         }
 

@@ -50,7 +50,7 @@ import tipfleet.serving.http.Upgrade;
  *
  * <p>It does one thing at a time, and starts the next only when the socket has taken all of the last. So a subscription's
  * id comes before its notifications, none follows its end, and a slow client falls behind on the chain and not in memory.
- * Only the calls of its {@link NodeLane} run beside that.
+ * Only the calls of its {@link NodeLane}s run beside that.
  */
 final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame> {
     static final int MAX_SUBSCRIPTIONS = 32;
@@ -76,6 +76,10 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     private final Map<String, Subscription> subscriptions = new HashMap<>();
     private final Queue<Runnable> work = new ArrayDeque<>();
     private final NodeLane nodeLane = new NodeLane();
+
+    /** For look-ups of transactions, which most often the replicas answer, and which must not wait for sends. */
+    private final NodeLane poolLane = new NodeLane();
+
     private int queuedMessages;
 
     /** The weight of the messages that have no answer yet. */
@@ -156,11 +160,9 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 "");
     }
 
-    /** A message that comes once the server is stopping is not begun, so that the socket can end. */
+    /** A message that comes once the server is stopping is refused, so that the socket can end. */
     private void queue(byte[] message) {
-        if (draining) {
-            return;
-        }
+        boolean late = draining;
         if (!memory.messages().tryTake(client, beyondFree(messageBytes + weight(message)) - beyondFree(messageBytes))) {
             close(WebSocketCloseStatus.TRY_AGAIN_LATER, "too many messages are waiting for their answers");
             return;
@@ -170,13 +172,13 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         readIfRoom();
         enqueue(() -> {
             queuedMessages--;
-            received(message);
+            received(message, late);
             readIfRoom();
         });
     }
 
     private void readIfRoom() {
-        boolean laneIsFull = nodeLane.hasWaiting() && messageBytes > SocketMemory.FREE_MESSAGE_BYTES;
+        boolean laneIsFull = (nodeLane.hasWaiting() || poolLane.hasWaiting()) && messageBytes > SocketMemory.FREE_MESSAGE_BYTES;
         channel.config().setAutoRead(closing || (queuedMessages == 0 && !laneIsFull));
     }
 
@@ -197,11 +199,15 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         return Math.max(0, messageBytes - SocketMemory.FREE_MESSAGE_BYTES);
     }
 
-    private void received(byte[] body) {
+    private void received(byte[] body, boolean late) {
         Runnable answered = () -> {
             releaseMessages(weight(body));
             done();
         };
+        if (late) {
+            refuse(body, Refusals.STOPPING, answered);
+            return;
+        }
         // Every other message is left for a replica's worker to parse.
         Request request = new String(body, ISO_8859_1).contains("subscribe") ? Request.parse(body) : null;
         if (request != null
@@ -217,8 +223,9 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 return;
             }
         }
-        if (backend.mayWaitForNode(body)) {
-            nodeLane.add(() -> callInLane(body));
+        NodeLane lane = backend.mayWaitForNode(body) ? nodeLane : backend.mayAskPool(body) ? poolLane : null;
+        if (lane != null) {
+            lane.add(() -> callInLane(lane, body));
             done();
         } else {
             call(body, answered);
@@ -226,18 +233,18 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     /** One that began during a stop might be cut off, and its client could not tell whether the node took it. */
-    private void callInLane(byte[] body) {
+    private void callInLane(NodeLane lane, byte[] body) {
         if (draining) {
-            refuse(body, Refusals.STOPPING, () -> leaveLane(body));
+            refuse(body, Refusals.STOPPING, () -> leaveLane(lane, body));
         } else {
-            call(body, () -> leaveLane(body));
+            call(body, () -> leaveLane(lane, body));
         }
     }
 
-    private void leaveLane(byte[] body) {
+    private void leaveLane(NodeLane lane, byte[] body) {
         Loops.offer(channel.eventLoop(), () -> {
             releaseMessages(weight(body));
-            nodeLane.ended();
+            lane.ended();
             readIfRoom();
             closeIfDrained();
         });
@@ -370,7 +377,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void closeIfDrained() {
-        if (draining && !busy && nodeLane.isEmpty()) {
+        if (draining && !busy && nodeLane.isEmpty() && poolLane.isEmpty()) {
             close(WebSocketCloseStatus.SERVICE_RESTART, "this server is stopping");
         }
     }
@@ -393,6 +400,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         closing = true;
         work.clear();
         nodeLane.clear();
+        poolLane.clear();
         releaseMessages(messageBytes);
         List.copyOf(subscriptions.keySet()).forEach(this::unsubscribe);
     }

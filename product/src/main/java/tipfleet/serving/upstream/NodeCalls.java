@@ -1,5 +1,8 @@
 package tipfleet.serving.upstream;
 
+import tipfleet.storage.ethereum.Keccak;
+import tipfleet.protocol.ledger.Hex;
+import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +32,9 @@ final class NodeCalls {
 
     /** Short, since the replicas' answer is true without it. */
     private static final Duration POOL_PATIENCE = Duration.ofSeconds(1);
+
+    /** A send and the two calls that settle it end within the 15 s that a stopping server waits. */
+    private static final Duration SETTLING_PATIENCE = Duration.ofSeconds(2);
 
     /** A node keeps about this many states. One that lacks a newer is behind, and a retry may work. */
     private static final int RECENT_BLOCKS = 128;
@@ -116,13 +122,51 @@ final class NodeCalls {
     CallOutcome passed(Call call, boolean mayRefuse) throws InterruptedException {
         Object params = call.params().isContainer() ? call.params() : List.of();
         NodeReply asked = ask(new RpcCall(call.method(), params), PATIENCE);
-        if (asked.reply().isEmpty() && (mayRefuse || !asked.mayBeTaken())) {
+        if (asked.reply().isPresent()) {
+            return CallOutcome.of(asked.reply().get(), false);
+        }
+        if (mayRefuse || !asked.mayBeTaken()) {
             throw noAnswer();
         }
-        return asked.reply()
-                .map(given -> CallOutcome.of(given, false))
-                .orElseGet(() -> CallOutcome.error(
-                        INTERNAL_ERROR, "the upstream node did not answer, and may or may not have taken this", false));
+        return call.method().equals(UpstreamMethods.SEND) && call.params().isArray() ? settle(call) : inDoubt("");
+    }
+
+    /**
+     * For a send whose reply was lost. A ledger takes a signed transaction only once, so it is safe to send again. An error
+     * then may be due to the first send, as with "already known" or "nonce too low", and says nothing until the node has been
+     * asked for the transaction. Not finding it proves nothing either, since the node may have passed it on.
+     */
+    private CallOutcome settle(Call send) throws InterruptedException {
+        if (!clientWaits.getAsBoolean()) {
+            return inDoubt("");
+        }
+        JsonNode again = replyTo(new RpcCall(send.method(), send.params()));
+        if (again.hasNonNull("result")) {
+            return CallOutcome.of(again, false);
+        }
+        String hash = hashOf(send.params().path(0).stringValue(""));
+        if (hash != null && replyTo(RpcCall.of(UpstreamMethods.BY_HASH, hash)).path("result").isObject()) {
+            return new CallOutcome("result", NODES.stringNode(hash), false);
+        }
+        return inDoubt(again.has("error") ? "; sent again, it said: " + again.at("/error/message").asString("") : "");
+    }
+
+    private JsonNode replyTo(RpcCall call) throws InterruptedException {
+        return node.call(client, call, SETTLING_PATIENCE).reply().orElse(NODES.missingNode());
+    }
+
+    /** Null if it is not hex. It is wrong for a transaction that is sent with its blobs, which is then not found. */
+    private static @Nullable String hashOf(String raw) {
+        try {
+            return Hex.format(Keccak.hash(Hex.parse(raw)));
+        } catch (IllegalArgumentException malformed) {
+            return null;
+        }
+    }
+
+    private static CallOutcome inDoubt(String detail) {
+        return CallOutcome.error(
+                INTERNAL_ERROR, "the upstream node did not answer, and may or may not have taken this" + detail, false);
     }
 
     /**
@@ -167,7 +211,7 @@ final class NodeCalls {
             return NodeReply.NOT_TAKEN;
         }
         long startNanos = System.nanoTime();
-        NodeReply asked = node.call(client, call, patience);
+        NodeReply asked = patience.equals(POOL_PATIENCE) ? node.callUnlessSilent(client, call, patience) : node.call(client, call, patience);
         if (asked.reply().isEmpty() && System.nanoTime() - startNanos >= patience.toNanos()) {
             silentNanos.accumulateAndGet(patience.toNanos(), Math::max);
         }

@@ -87,6 +87,11 @@ public final class Upstream implements AutoCloseable {
         }
 
         @Override
+        public boolean mayAskPool(byte[] body) {
+            return new String(body, ISO_8859_1).contains(UpstreamMethods.BY_HASH);
+        }
+
+        @Override
         public boolean maySend(byte[] body) {
             return new String(body, ISO_8859_1).contains(UpstreamMethods.SEND);
         }

@@ -13,7 +13,7 @@ final class UpstreamMethods {
     static final String SEND = "eth_sendRawTransaction";
 
     private static final String PENDING = "pending";
-    private static final String BY_HASH = "eth_getTransactionByHash";
+    static final String BY_HASH = "eth_getTransactionByHash";
 
     /** Each with the place of its block among its parameters. */
     private static final Map<String, Integer> PINNED =

@@ -1,5 +1,6 @@
 package tipfleet.serving.upstream;
 
+import java.util.concurrent.atomic.AtomicLong;
 import tipfleet.serving.admission.FairTurns;
 import java.net.InetAddress;
 import java.io.IOException;
@@ -21,8 +22,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The node behind a gateway. Each call goes by itself and once: no node's limit on batches matters, and no transaction
- * is sent twice. Safe for any thread.
+ * The node behind a gateway. Each call goes by itself, so no node's limit on batches matters, and none is repeated
+ * here. Safe for any thread.
  */
 final class UpstreamNode implements AutoCloseable {
     static final int MAX_REPLY_BYTES = 2 << 20;
@@ -43,6 +44,12 @@ final class UpstreamNode implements AutoCloseable {
     private final RpcEndpoint endpoint;
     private final FairTurns slots = new FairTurns(MAX_CALLS_AT_ONCE);
     private final AtomicBoolean answering = new AtomicBoolean(true);
+    private final AtomicLong responses = new AtomicLong();
+    private final AtomicBoolean probing = new AtomicBoolean();
+
+    /** How many responses there had been when a call began that waited in vain. */
+    private volatile long silentAfter = -1;
+
     private volatile Name name = new Name(false, System.nanoTime());
 
     UpstreamNode(URI url) {
@@ -66,6 +73,7 @@ final class UpstreamNode implements AutoCloseable {
         }
         try {
             RpcResponse response = endpoint.send(List.of(call), patience);
+            responses.incrementAndGet();
             JsonNode reply = response.replies().get(0);
             boolean limited = response.status() == TOO_MANY_REQUESTS
                     || (reply != null && reply.at("/error/code").intValue(0) == LIMIT_EXCEEDED);
@@ -84,6 +92,38 @@ final class UpstreamNode implements AutoCloseable {
             return failed(String.valueOf(e.getMessage()), true);
         } finally {
             slots.release(client);
+        }
+    }
+
+    /**
+     * For a call that the client can do without. Once the node has been silent for the whole of one, they are made one at a
+     * time and nobody waits for them, until it speaks again.
+     */
+    NodeReply callUnlessSilent(InetAddress client, RpcCall call, Duration patience) throws InterruptedException {
+        long heard = responses.get();
+        if (heard == silentAfter) {
+            probe(client, call, patience);
+            return NodeReply.NOT_TAKEN;
+        }
+        long startNanos = System.nanoTime();
+        NodeReply reply = call(client, call, patience);
+        if (System.nanoTime() - startNanos >= patience.toNanos()) {
+            silentAfter = heard;
+        }
+        return reply;
+    }
+
+    private void probe(InetAddress client, RpcCall call, Duration patience) {
+        if (probing.compareAndSet(false, true)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    call(client, call, patience);
+                } catch (InterruptedException e) {
+                    Thread.currentThread().interrupt();
+                } finally {
+                    probing.set(false);
+                }
+            });
         }
     }
 

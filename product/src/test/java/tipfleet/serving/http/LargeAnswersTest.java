@@ -1,5 +1,7 @@
 package tipfleet.serving.http;
 
+import tipfleet.serving.rpc.JsonRpc;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -97,6 +99,23 @@ class LargeAnswersTest {
     }
 
     @Test
+    void aResultWhoseAbandonedBlockIsGoneIsCutAndHttpShowsIt() throws Exception {
+        Duration minute = Duration.ofMinutes(1);
+        var hasty = new QueryLimits(9, 1 << 20, 64 << 20, minute, Duration.ofMillis(400), minute);
+        try (TestServer forked = new TestServer(hasty, new JsonRpc())) {
+            forked.gate.moveTo(A7, A8, HEAVY);
+            Wire begun = forked.connect().send(Wire.post("/rpc", call("eth_getLogs", "{}")));
+            assertThat(begun.readHead().status()).isEqualTo(200);
+
+            forked.gate.moveTo(A7, B8);
+            forked.gate.stored.remove(HEAVY.hash());
+
+            assertThat(new String(begun.rest(), UTF_8).endsWith("\r\n0\r\n\r\n")).as("has its last chunk").isFalse();
+            assertThat(forked.metrics()).contains("unfinished_result");
+        }
+    }
+
+    @Test
     void aResultThatCannotBeFinishedCannotPassForWhole() throws Exception {
         replica.gate.moveTo(A7, A8, Sample.logged(9, 1, A8.hash(), 17 << 20, 49 << 20));
         String call = call("eth_getLogs", "{}");
@@ -127,7 +146,7 @@ class LargeAnswersTest {
 
         assertThat(another.readHead().status()).isEqualTo(200);
         assertThat(responses.removeLast().statusCode()).isEqualTo(429);
-        for (HttpResponse<InputStream> response : responses.subList(0, 7)) {
+        for (HttpResponse<InputStream> response : responses) {
             assertThat(Mappers.JSON.readTree(response.body()).get("result")).hasSize(TRANSACTIONS);
         }
         assertThat(post(call("eth_getLogs", "{}"), "identity").statusCode()).isEqualTo(200);

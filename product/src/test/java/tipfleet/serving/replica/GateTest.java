@@ -1,5 +1,7 @@
 package tipfleet.serving.replica;
 
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.GrowingChain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -101,6 +103,24 @@ class GateTest implements Gate.Confirmer {
         serve(Timing.NEVER, lower);
 
         admissions.add(named(lower));
+
+        assertThat(((Admitted) admissions.getFirst()).highestHeight()).isEqualTo(12);
+    }
+
+    @Test
+    void aReplicaThatStartedAfterAShorterForkKnowsHowHighTheChainWas() {
+        GrowingChain chain = new GrowingChain(16);
+        for (BlockInfo block : List.of(outgoing.block(), chosen.block())) {
+            chain.offer(block);
+            chain.serve(block);
+        }
+        BlockInfo rival = chain.block(11, first.header().hash());
+        chain.offer(rival);
+        chain.serve(rival);
+        gate.chainChanged(chain.get());
+        serve(Timing.NEVER, outgoing);
+
+        admissions.add(named(outgoing));
 
         assertThat(((Admitted) admissions.getFirst()).highestHeight()).isEqualTo(12);
     }

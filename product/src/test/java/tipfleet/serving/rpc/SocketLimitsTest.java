@@ -162,6 +162,31 @@ class SocketLimitsTest {
     }
 
     @Test
+    void lookUpsThatWaitForThePoolHoldUpNoOtherCall() {
+        EmbeddedChannel socket = embedded();
+        String lookUp = frame(TEXT, CALL.replace("blockNumber", "getTransactionByHash"));
+
+        socket.writeInbound(buffer(frame(TEXT, CALL.replace("blockNumber", "gasPrice")) + lookUp.repeat(3) + frame(TEXT, CALL)));
+
+        assertThat(asked).hasSize(3);
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
+    void aCallThatComesDuringAStopIsRefusedAndNotDropped() {
+        EmbeddedChannel socket = embedded();
+        socket.writeInbound(buffer(frame(TEXT, CALL.replace("blockNumber", "sendRawTransaction"))));
+        socket.pipeline().fireUserEventTriggered(Upgrade.Event.DRAINING);
+
+        socket.writeInbound(buffer(frame(TEXT, CALL)));
+
+        assertThat(asked).hasSize(1);
+        assertThat(socket.outboundMessages().stream().map(bytes -> ((ByteBuf) bytes).toString(ISO_8859_1)))
+                .anyMatch(sent -> sent.contains("-32005"));
+        socket.finishAndReleaseAll();
+    }
+
+    @Test
     void aStopRefusesTheSendsThatHaveNotBegun() {
         EmbeddedChannel socket = embedded();
         socket.writeInbound(buffer(
@@ -213,7 +238,12 @@ class SocketLimitsTest {
 
             @Override
             public boolean mayWaitForNode(byte[] body) {
-                return !new String(body, UTF_8).contains("eth_blockNumber");
+                return !new String(body, UTF_8).contains("eth_blockNumber") && !mayAskPool(body);
+            }
+
+            @Override
+            public boolean mayAskPool(byte[] body) {
+                return new String(body, UTF_8).contains("ByHash");
             }
 
             @Override

@@ -1,5 +1,8 @@
 package tipfleet.serving.upstream;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +71,21 @@ class SplitRequestTest {
     }
 
     @Test
+    void laterLookUpsDoNotWaitForASilentNodeUntilItSpeaksAgain() throws InterruptedException {
+        CompletableFuture<JsonNode> pooled = new CompletableFuture<>();
+        server.script = (_, _) -> pooled.join();
+        long startNanos = System.nanoTime();
+        for (int i = 0; i < 20; i++) {
+            assertThat(answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isNull()).isTrue();
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(10));
+
+        pooled.complete(JSON.createObjectNode());
+
+        await().until(() -> answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isObject());
+    }
+
+    @Test
     void aSendThatTheNodeTurnedAwayIsNotSaidToBeInDoubt() throws InterruptedException {
         server.status = () -> 429;
 
@@ -124,8 +142,39 @@ class SplitRequestTest {
         assertThat(answer(1, "eth_call", "{}").at("/0/result")).isEqualTo(RESULT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSendWhoseReplyIsLostHasAKnownFate(boolean arrived) throws InterruptedException {
+        String hash = Hex.format(Keccak.hash(new byte[1]));
+        server.status = () -> calls.getAndIncrement() == 0 ? 502 : 200;
+        server.script = (method, params) -> {
+            if (!method.equals(UpstreamMethods.SEND)) {
+                return params.path(0).stringValue().equals(hash) ? JSON.createObjectNode() : JSON.nullNode();
+            }
+            if (arrived) {
+                throw new RpcError(-32000, "nonce too low");
+            }
+            return JSON.valueToTree(hash);
+        };
+
+        assertThat(answer(1, UpstreamMethods.SEND, "'0x00'").at("/0/result").asString("")).isEqualTo(hash);
+    }
+
     @Test
-    void aSendWhoseReplyIsLostHasAKnownFate() throws InterruptedException {
+    void aSendThatTheNodeCannotAccountForIsNotSaidToHaveFailed() throws InterruptedException {
+        server.status = () -> calls.getAndIncrement() == 0 ? 502 : 200;
+        server.script = (method, _) -> {
+            if (method.equals(UpstreamMethods.SEND)) {
+                throw new RpcError(-32000, "nonce too low");
+            }
+            return JSON.nullNode();
+        };
+
+        assertThat(answer(1, UpstreamMethods.SEND, "'0x00'").toString()).contains("-32603", "may or may not", "nonce too low");
+    }
+
+    @Test
+    void aSendToANodeThatNeverAnswersAgainHasAKnownFate() throws InterruptedException {
         server.status = () -> 502;
 
         JsonNode reply = answer(1, UpstreamMethods.SEND, "'0x00'").get(0);
