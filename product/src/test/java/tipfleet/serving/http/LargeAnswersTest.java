@@ -145,8 +145,9 @@ class LargeAnswersTest {
         Wire another = replica.connect("127.0.0.2").send(Wire.post("/rpc", call("eth_getLogs", "{}")));
 
         assertThat(another.readHead().status()).isEqualTo(200);
-        assertThat(responses.removeLast().statusCode()).isEqualTo(429);
-        for (HttpResponse<InputStream> response : responses) {
+        // Each has a part of just over 16 MiB, so the 128 MiB have room for seven.
+        assertThat(responses).map(HttpResponse::statusCode).containsExactly(200, 200, 200, 200, 200, 200, 200, 429, 429);
+        for (HttpResponse<InputStream> response : responses.subList(0, 7)) {
             assertThat(Mappers.JSON.readTree(response.body()).get("result")).hasSize(TRANSACTIONS);
         }
         assertThat(post(call("eth_getLogs", "{}"), "identity").statusCode()).isEqualTo(200);
