@@ -59,7 +59,7 @@ final class ClientThread {
         balancer =
                 new Balancer(owner, replicas, settings.threads(), patience.hedge(), patience.attempt(), random.split());
         judge = new Judge(ledger, queries, tallies, record);
-        requests = new Requests(balancer, judge, tallies, patience);
+        requests = new Requests(loop, balancer, judge, tallies, patience);
     }
 
     void addChain(int number) {

@@ -1,5 +1,6 @@
 package tipfleet.lab.load;
 
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import tipfleet.lab.balance.Balancer;
@@ -10,6 +11,7 @@ import tipfleet.lab.model.Query;
 import tipfleet.lab.record.Attempt;
 import tipfleet.lab.record.RecordClock;
 import tipfleet.lab.report.Count;
+import tipfleet.serving.answer.Loops;
 
 /**
  * Sees a thread's scheduled requests through to an answer or their deadline. While no replica is in the rotation they
@@ -18,6 +20,13 @@ import tipfleet.lab.report.Count;
 final class Requests {
     private static final long HISTORY_PAUSE_MICROS = 250_000;
 
+    /**
+     * After so many sends the loop looks at its sockets. A wave of thousands in one turn would lie unwritten and then unread
+     * for seconds, and the replicas would be blamed for it.
+     */
+    private static final int SENDS_IN_A_ROW = 128;
+
+    private final EventLoop loop;
     private final Balancer balancer;
     private final Judge judge;
     private final Tallies tallies;
@@ -29,9 +38,12 @@ final class Requests {
     private final Deque<Request> waiting = new ArrayDeque<>();
     private final Deque<Paused> paused = new ArrayDeque<>();
 
+    private int sends;
+
     private record Paused(Request request, long untilMicros) {}
 
-    Requests(Balancer balancer, Judge judge, Tallies tallies, ClientDeadlines patience) {
+    Requests(EventLoop loop, Balancer balancer, Judge judge, Tallies tallies, ClientDeadlines patience) {
+        this.loop = loop;
         this.balancer = balancer;
         this.judge = judge;
         this.tallies = tallies;
@@ -69,7 +81,7 @@ final class Requests {
      * every request sent just before its deadline, and a fleet that answers at its full rate would seem to answer none.
      */
     private void dispatch() {
-        for (Request oldest = waiting.peek(); oldest != null; oldest = waiting.peek()) {
+        for (Request oldest = waiting.peek(); oldest != null && sends < SENDS_IN_A_ROW; oldest = waiting.peek()) {
             if (oldest.ended) {
                 waiting.remove();
                 continue;
@@ -80,7 +92,15 @@ final class Requests {
             }
             boolean overloaded = waiting.getLast().dueMicros - oldest.dueMicros > patienceMicros / 2;
             send(overloaded ? waiting.removeLast() : waiting.removeFirst(), target);
+            if (++sends == SENDS_IN_A_ROW) {
+                Loops.afterNextPoll(loop, this::resume);
+            }
         }
+    }
+
+    private void resume() {
+        sends = 0;
+        dispatch();
     }
 
     private void send(Request request, Target target) {

@@ -84,7 +84,10 @@ public final class FairTurns {
     private @Nullable InetAddress nextInTurn() {
         return total == mostAtOnce()
                 ? null
-                : waiting.keySet().stream().filter(this::hasPlaceFor).findFirst().orElse(null);
+                : waiting.keySet().stream()
+                        .filter(this::hasPlaceFor)
+                        .findFirst()
+                        .orElse(null);
     }
 
     private boolean hasPlaceFor(InetAddress client) {

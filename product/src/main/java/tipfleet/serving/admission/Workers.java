@@ -3,7 +3,6 @@ package tipfleet.serving.admission;
 import java.net.InetAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -45,14 +44,16 @@ public final class Workers {
         if (!room.tryTake(client, weight)) {
             return false;
         }
-        turns.take(client, () -> pool.execute(() -> {
-            try {
-                job.run();
-            } finally {
-                room.add(client, -weight);
-                turns.release(client);
-            }
-        }));
+        turns.take(
+                client,
+                () -> pool.execute(() -> {
+                    try {
+                        job.run();
+                    } finally {
+                        room.add(client, -weight);
+                        turns.release(client);
+                    }
+                }));
         return true;
     }
 }

@@ -81,7 +81,10 @@ final class OffloadedCall extends ReadMeter {
             Loops.offer(loop, recipient::turnedCostly);
         }
         turn = new Turn(workers, nowNanos, deadlineNanos, false);
-        if (!workers.offer(recipient.client(), call.body().length(), () -> run(new Turn(workers, nowNanos, deadlineNanos, true)))) {
+        if (!workers.offer(
+                recipient.client(),
+                call.body().length(),
+                () -> run(new Turn(workers, nowNanos, deadlineNanos, true)))) {
             refuse(Refusals.OVERLOADED);
         }
     }

@@ -1,6 +1,5 @@
 package tipfleet.serving.gateway;
 
-import tipfleet.serving.admission.FairBudget;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,6 +14,7 @@ import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
 import tipfleet.runtime.os.LowPriority;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.gateway.ShareDealer.Health;
 
 /**

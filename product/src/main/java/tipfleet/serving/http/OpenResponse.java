@@ -49,7 +49,8 @@ final class OpenResponse {
     /** Counts a refusal, and returns whether the part may be asked for again. */
     boolean outlivesRefusal(long nowNanos, QueryLimits limits) {
         refusedSinceNanos = Math.min(refusedSinceNanos, nowNanos);
-        return nowNanos - refusedSinceNanos < PATIENCE_IN_STALLS * limits.stallTimeout().toNanos();
+        return nowNanos - refusedSinceNanos
+                < PATIENCE_IN_STALLS * limits.stallTimeout().toNanos();
     }
 
     /** A turn that is under way may be too early for a new tip, so another follows it. */

@@ -1,7 +1,5 @@
 package tipfleet.serving.link;
 
-import tipfleet.serving.admission.FairBudget;
-import java.net.InetAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -13,6 +11,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.Machine;
 import tipfleet.runtime.os.MonotonicClock;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Backend;

@@ -1,14 +1,14 @@
 package tipfleet.serving.link;
 
-import io.netty.buffer.ByteBufUtil;
-import java.net.UnknownHostException;
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.List;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.ChannelFailures;

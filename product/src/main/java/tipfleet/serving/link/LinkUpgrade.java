@@ -1,12 +1,12 @@
 package tipfleet.serving.link;
 
-import tipfleet.serving.admission.FairBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequest;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Headroom;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.answer.Backend;
 import tipfleet.serving.answer.Call;
 import tipfleet.serving.answer.QueryMetrics;

@@ -1,7 +1,5 @@
 package tipfleet.serving.link;
 
-import java.net.InetAddress;
-import tipfleet.serving.admission.FairBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -10,6 +8,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import tipfleet.protocol.poll.TipId;
 import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Dialer;
 import tipfleet.runtime.net.Network;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.admission.Refusals;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.answer.Call;
@@ -469,7 +469,7 @@ public final class ReplicaLink implements AutoCloseable {
             for (int id : List.copyOf(arriving.keySet())) {
                 if (callers.get(id) == null) {
                     Arriving ended = arriving.remove(id);
- largeAnswers.add(ended.client(), -ended.body().capacity());
+                    largeAnswers.add(ended.client(), -ended.body().capacity());
                 }
             }
         }

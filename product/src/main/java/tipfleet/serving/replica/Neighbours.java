@@ -1,6 +1,5 @@
 package tipfleet.serving.replica;
 
-import tipfleet.serving.admission.FairBudget;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import tipfleet.protocol.roster.RosterEntry;
 import tipfleet.runtime.control.Witnesses;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.os.Lifecycle;
+import tipfleet.serving.admission.FairBudget;
 import tipfleet.serving.link.LinkPacer;
 import tipfleet.serving.link.ReplicaLink;
 

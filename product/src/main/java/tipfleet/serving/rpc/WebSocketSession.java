@@ -178,7 +178,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     private void readIfRoom() {
-        boolean laneIsFull = (nodeLane.hasWaiting() || poolLane.hasWaiting()) && messageBytes > SocketMemory.FREE_MESSAGE_BYTES;
+        boolean laneIsFull =
+                (nodeLane.hasWaiting() || poolLane.hasWaiting()) && messageBytes > SocketMemory.FREE_MESSAGE_BYTES;
         channel.config().setAutoRead(closing || (queuedMessages == 0 && !laneIsFull));
     }
 

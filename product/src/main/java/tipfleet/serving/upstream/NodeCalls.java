@@ -1,8 +1,5 @@
 package tipfleet.serving.upstream;
 
-import tipfleet.storage.ethereum.Keccak;
-import tipfleet.protocol.ledger.Hex;
-import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -10,13 +7,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.serving.admission.RefusalException;
 import tipfleet.serving.admission.TipGate.Refused;
 import tipfleet.serving.api.BlockName;
 import tipfleet.serving.rpc.Request.Call;
 import tipfleet.serving.upstream.UpstreamNode.NodeReply;
+import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -67,7 +67,7 @@ final class NodeCalls {
     private final AtomicLong silentNanos = new AtomicLong();
 
     NodeCalls(UpstreamNode node, InetAddress client, BooleanSupplier clientWaits) {
- this.client = client;
+        this.client = client;
         this.node = node;
         this.clientWaits = clientWaits;
     }
@@ -145,10 +145,16 @@ final class NodeCalls {
             return CallOutcome.of(again, false);
         }
         String hash = hashOf(send.params().path(0).stringValue(""));
-        if (hash != null && replyTo(RpcCall.of(UpstreamMethods.BY_HASH, hash)).path("result").isObject()) {
+        if (hash != null
+                && replyTo(RpcCall.of(UpstreamMethods.BY_HASH, hash))
+                        .path("result")
+                        .isObject()) {
             return new CallOutcome("result", NODES.stringNode(hash), false);
         }
-        return inDoubt(again.has("error") ? "; sent again, it said: " + again.at("/error/message").asString("") : "");
+        return inDoubt(
+                again.has("error")
+                        ? "; sent again, it said: " + again.at("/error/message").asString("")
+                        : "");
     }
 
     private JsonNode replyTo(RpcCall call) throws InterruptedException {
@@ -211,7 +217,9 @@ final class NodeCalls {
             return NodeReply.NOT_TAKEN;
         }
         long startNanos = System.nanoTime();
-        NodeReply asked = patience.equals(POOL_PATIENCE) ? node.callUnlessSilent(client, call, patience) : node.call(client, call, patience);
+        NodeReply asked = patience.equals(POOL_PATIENCE)
+                ? node.callUnlessSilent(client, call, patience)
+                : node.call(client, call, patience);
         if (asked.reply().isEmpty() && System.nanoTime() - startNanos >= patience.toNanos()) {
             silentNanos.accumulateAndGet(patience.toNanos(), Math::max);
         }

@@ -1,9 +1,9 @@
 package tipfleet.serving.upstream;
 
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +125,9 @@ public final class Upstream implements AutoCloseable {
                     return without;
                 }
                 Merged merged = request.answer(
-                        batch -> post(batch, recipient, memory), new NodeCalls(node, recipient.client(), recipient::isWaiting), memory);
+                        batch -> post(batch, recipient, memory),
+                        new NodeCalls(node, recipient.client(), recipient::isWaiting),
+                        memory);
                 Status status = merged.body().length == 0 ? Status.NO_CONTENT : Status.OK;
                 return () -> recipient.answered(merged.tip(), new Answer(status, ByteBuffer.wrap(merged.body())));
             } catch (RefusalException e) {
@@ -163,7 +165,7 @@ public final class Upstream implements AutoCloseable {
         private final RequestMemory memory;
 
         AwaitedAnswer(InetAddress client, RequestMemory memory) {
- this.client = client;
+            this.client = client;
             this.memory = memory;
         }
 

@@ -1,22 +1,20 @@
 package tipfleet.serving.upstream;
 
-import java.util.concurrent.atomic.AtomicLong;
-import tipfleet.serving.admission.FairTurns;
-import java.net.InetAddress;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.runtime.jsonrpc.RpcEndpoint;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcResponse;
 import tipfleet.runtime.net.AnswerTooLargeException;
+import tipfleet.serving.admission.FairTurns;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;

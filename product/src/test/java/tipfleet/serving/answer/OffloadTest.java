@@ -1,8 +1,5 @@
 package tipfleet.serving.answer;
 
-import tipfleet.serving.gateway.TestGateway;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.serving.api.Sample.A9;
 import static tipfleet.serving.api.Sample.BOB;
@@ -21,8 +18,11 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.ReadMeter;
+import tipfleet.serving.gateway.TestGateway;
 import tipfleet.serving.http.Standby;
 import tipfleet.serving.http.TestServer;
 import tipfleet.serving.http.Wire;

@@ -1,7 +1,5 @@
 package tipfleet.serving.http;
 
-import tipfleet.serving.rpc.JsonRpc;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -33,6 +32,7 @@ import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.net.Mappers;
 import tipfleet.serving.api.Sample;
+import tipfleet.serving.rpc.JsonRpc;
 import tools.jackson.databind.JsonNode;
 
 /** Answers that are compressed, or too large to make in one piece. */
@@ -110,7 +110,9 @@ class LargeAnswersTest {
             forked.gate.moveTo(A7, B8);
             forked.gate.stored.remove(HEAVY.hash());
 
-            assertThat(new String(begun.rest(), UTF_8).endsWith("\r\n0\r\n\r\n")).as("has its last chunk").isFalse();
+            assertThat(new String(begun.rest(), UTF_8).endsWith("\r\n0\r\n\r\n"))
+                    .as("has its last chunk")
+                    .isFalse();
             assertThat(forked.metrics()).contains("unfinished_result");
         }
     }
@@ -146,7 +148,9 @@ class LargeAnswersTest {
 
         assertThat(another.readHead().status()).isEqualTo(200);
         // Each has a part of just over 16 MiB, so the 128 MiB have room for seven.
-        assertThat(responses).map(HttpResponse::statusCode).containsExactly(200, 200, 200, 200, 200, 200, 200, 429, 429);
+        assertThat(responses)
+                .map(HttpResponse::statusCode)
+                .containsExactly(200, 200, 200, 200, 200, 200, 200, 429, 429);
         for (HttpResponse<InputStream> response : responses.subList(0, 7)) {
             assertThat(Mappers.JSON.readTree(response.body()).get("result")).hasSize(TRANSACTIONS);
         }

@@ -1,7 +1,5 @@
 package tipfleet.serving.replica;
 
-import tipfleet.protocol.chain.BlockInfo;
-import tipfleet.protocol.chain.GrowingChain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.protocol.ReplicaState;
 import tipfleet.protocol.Timing;
+import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.GrowingChain;
 import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.ledger.Block;

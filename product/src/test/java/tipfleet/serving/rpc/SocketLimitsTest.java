@@ -166,7 +166,8 @@ class SocketLimitsTest {
         EmbeddedChannel socket = embedded();
         String lookUp = frame(TEXT, CALL.replace("blockNumber", "getTransactionByHash"));
 
-        socket.writeInbound(buffer(frame(TEXT, CALL.replace("blockNumber", "gasPrice")) + lookUp.repeat(3) + frame(TEXT, CALL)));
+        socket.writeInbound(
+                buffer(frame(TEXT, CALL.replace("blockNumber", "gasPrice")) + lookUp.repeat(3) + frame(TEXT, CALL)));
 
         assertThat(asked).hasSize(3);
         socket.finishAndReleaseAll();

@@ -1,18 +1,18 @@
 package tipfleet.serving.upstream;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static tipfleet.serving.api.Sample.A9;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -76,13 +76,17 @@ class SplitRequestTest {
         server.script = (_, _) -> pooled.join();
         long startNanos = System.nanoTime();
         for (int i = 0; i < 20; i++) {
-            assertThat(answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isNull()).isTrue();
+            assertThat(answer(1, UpstreamMethods.BY_HASH, "'0x1'")
+                            .at("/0/result")
+                            .isNull())
+                    .isTrue();
         }
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(10));
 
         pooled.complete(JSON.createObjectNode());
 
-        await().until(() -> answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isObject());
+        await().until(() ->
+                answer(1, UpstreamMethods.BY_HASH, "'0x1'").at("/0/result").isObject());
     }
 
     @Test
@@ -157,7 +161,8 @@ class SplitRequestTest {
             return JSON.valueToTree(hash);
         };
 
-        assertThat(answer(1, UpstreamMethods.SEND, "'0x00'").at("/0/result").asString("")).isEqualTo(hash);
+        assertThat(answer(1, UpstreamMethods.SEND, "'0x00'").at("/0/result").asString(""))
+                .isEqualTo(hash);
     }
 
     @Test
@@ -170,7 +175,8 @@ class SplitRequestTest {
             return JSON.nullNode();
         };
 
-        assertThat(answer(1, UpstreamMethods.SEND, "'0x00'").toString()).contains("-32603", "may or may not", "nonce too low");
+        assertThat(answer(1, UpstreamMethods.SEND, "'0x00'").toString())
+                .contains("-32603", "may or may not", "nonce too low");
     }
 
     @Test
@@ -193,7 +199,8 @@ class SplitRequestTest {
         };
         RequestMemory memory = new RequestMemory(budget, InetAddress.getLoopbackAddress());
 
-        assertThatThrownBy(() -> request.answer(echo, new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true), memory))
+        assertThatThrownBy(() ->
+                        request.answer(echo, new NodeCalls(node, InetAddress.getLoopbackAddress(), () -> true), memory))
                 .hasMessageContaining("eth_getBlockByHash");
     }
 
