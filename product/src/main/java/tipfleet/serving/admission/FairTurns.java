@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +66,7 @@ public final class FairTurns {
         total--;
         held.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
         for (InetAddress next = nextInTurn(); next != null; next = nextInTurn()) {
-            Queue<Runnable> queue = waiting.remove(next);
+            Queue<Runnable> queue = Objects.requireNonNull(waiting.remove(next));
             start(next, queue.remove());
             if (!queue.isEmpty()) {
                 waiting.put(next, queue);
