@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -234,25 +235,40 @@ class LyingNodeIT {
     }
 
     @Test
-    void echoesThatCancelOutAreNoTransfersEvenIfTheNodeRunsNoScripts() throws Exception {
+    void echoesThatMayCancelOutGiveNoBlockIfTheNodeRunsNoScripts() throws Exception {
         mineEchoesThatCancelOut();
-        refuseScripts();
+        refuse(tracer -> tracer.startsWith("{"));
 
-        List<Transfer> transfers = readHead().transactions().getFirst().transfers();
-
-        KnownIssue.shows(() -> assertThat(transfers).hasSize(2));
+        assertThatThrownBy(this::readHead).hasMessageContaining("needs a node that runs JavaScript tracers");
     }
 
     @Test
-    void aTraceThatIsTooLargeIsPassedEvenIfTheNodeRunsNoScripts() throws Exception {
-        mineLargeTrace();
-        refuseScripts();
+    void anEchoAndATrueSelfDestructOfOtherPayersInOneTransactionNeedNoScript() throws Exception {
+        start();
+        Address selfish = new Address(0, 0, 0xc3);
+        Address generous = new Address(0, 0, 0xc4);
+        install(selfish, Evm.payOneWei(PAYEE) + Evm.DESTROY_SELF, 2);
+        install(generous, Evm.payOneWei(PAYEE) + Evm.selfDestruct(PAYEE), 2);
+        anvil.mine();
+        anvil.create(Evm.call(selfish) + Evm.call(generous));
+        anvil.mine();
+        refuse(tracer -> tracer.startsWith("{"));
 
-        try (NodeClient small = new NodeClient(proxy.url(), 100, 1 << 20)) {
-            Throwable stop = catchThrowable(() -> readUntilAnswered(new BranchReader(small, 31_337, rules)));
+        assertThat(readHead().transactions().getFirst().transfers())
+                .map(Transfer::from)
+                .containsExactly(selfish, generous, generous);
+    }
 
-            KnownIssue.shows(() -> assertThat(stop).isNull());
-        }
+    @Test
+    void aTransactionThatTheNodeCanTraceInNoWayIsPassed() throws Exception {
+        start();
+        anvil.create(Evm.pay(PAYEE));
+        anvil.mine();
+        refuse(tracer -> tracer.startsWith("{") || tracer.equals("callTracer"));
+
+        Throwable stop = catchThrowable(this::readHead);
+
+        KnownIssue.shows(() -> assertThat(stop).isNull());
     }
 
     @Test
@@ -287,12 +303,22 @@ class LyingNodeIT {
         }
     }
 
-    @Test
-    void aTransactionWhoseCallTraceIsTooLargeToTakeIsReadWithItsPayments() throws Exception {
-        mineLargeTrace();
+    @ParameterizedTest
+    @ValueSource(strings = {"{", "callTracer"})
+    void aTransactionWhoseCallTraceIsTooLargeToTakeIsReadWithItsPaymentsByEitherTracer(String refused)
+            throws Exception {
+        start();
+        Address contract = new Address(0, 0, 0xb16);
+        install(contract, Evm.callWithLargeInput(20) + Evm.payOneWei(PAYEE), 1);
+        anvil.mine();
+        anvil.send(Map.of("to", contract.toString(), "gas", "0x100000"));
+        anvil.create(Evm.pay(PAYEE));
+        anvil.mine();
+        refuse(tracer -> tracer.startsWith(refused));
 
-        try (NodeClient direct = new NodeClient(anvil.url, 100, 1 << 20)) {
-            assertThat(readUntilAnswered(new BranchReader(direct, 31_337, rules))
+        // The first transaction's trace has 5 MiB.
+        try (NodeClient small = new NodeClient(proxy.url(), 100, 1 << 20)) {
+            assertThat(readUntilAnswered(new BranchReader(small, 31_337, rules))
                             .transactions())
                     .flatMap(Transaction::transfers)
                     .map(Transfer::value)
@@ -434,17 +460,6 @@ class LyingNodeIT {
         client = new NodeClient(proxy.url(), 100);
     }
 
-    /** Its first transaction has a call trace of 5 MiB. */
-    private void mineLargeTrace() throws IOException {
-        start();
-        Address contract = new Address(0, 0, 0xb16);
-        install(contract, Evm.callWithLargeInput(20) + Evm.payOneWei(PAYEE), 1);
-        anvil.mine();
-        anvil.send(Map.of("to", contract.toString(), "gas", "0x100000"));
-        anvil.create(Evm.pay(PAYEE));
-        anvil.mine();
-    }
-
     /** Two contracts each pay the other a wei, and run SELFDESTRUCT in their own favour. */
     private void mineEchoesThatCancelOut() throws IOException {
         start();
@@ -457,10 +472,10 @@ class LyingNodeIT {
         anvil.mine();
     }
 
-    private void refuseScripts() {
+    private void refuse(Predicate<String> tracers) {
         proxy.script = (method, params) -> {
-            if (params.at("/1/tracer").stringValue("").startsWith("{")) {
-                throw new ScriptedServer.RpcError(-32000, "only built-in tracers");
+            if (tracers.test(params.at("/1/tracer").stringValue(""))) {
+                throw new ScriptedServer.RpcError(-32000, "not with that tracer");
             }
             return anvil.answer(method, params);
         };

@@ -119,10 +119,15 @@ final class NodeClient implements AutoCloseable {
         return batch(List.of(RpcCall.of(method, params))).getFirst();
     }
 
+    /** Drops the members of those names, at any depth, so the reply may be of any size if the rest is not. */
+    JsonNode callWithout(Set<String> unread, RpcCall call) throws InterruptedException {
+        return batch(List.of(call), unread).getFirst();
+    }
+
     /** Asks for a block that the node may lawfully lack. Empty if it says so; any other failure is tried again. */
     Optional<JsonNode> blockIfAny(RpcCall call) throws InterruptedException {
         List<JsonNode> results = unanswered(1);
-        Failure failure = attempt(List.of(call), List.of(0), results);
+        Failure failure = attempt(call, results);
         if (results.getFirst().isMissingNode() && failure.cause() != Cause.NO_BLOCK) {
             failure.pause(1);
             results = batch(List.of(call));
@@ -133,7 +138,7 @@ final class NodeClient implements AutoCloseable {
     /** Throws {@link UnknownMethodException} if the node lacks the call's method. The call itself may fail. */
     void requireMethod(RpcCall call) throws InterruptedException {
         for (int tries = 1; ; tries++) {
-            Failure failure = attempt(List.of(call), List.of(0), unanswered(1));
+            Failure failure = attempt(call, unanswered(1));
             if (failure.cause() != Cause.UNKNOWN_METHOD) {
                 return;
             } else if (tries == failure.tries()) {
@@ -149,6 +154,10 @@ final class NodeClient implements AutoCloseable {
      * success. Only if the node then refuses it once more is the smaller size remembered.
      */
     List<JsonNode> batch(List<RpcCall> calls) throws InterruptedException {
+        return batch(calls, Set.of());
+    }
+
+    private List<JsonNode> batch(List<RpcCall> calls, Set<String> unread) throws InterruptedException {
         List<JsonNode> results = unanswered(calls.size());
         BatchLimit known = learnt;
         int ceiling = System.nanoTime() < known.untilNanos() ? known.calls() : maxBatch;
@@ -164,7 +173,7 @@ final class NodeClient implements AutoCloseable {
                     .limit(size)
                     .boxed()
                     .toList();
-            Failure failure = attempt(calls, places, results);
+            Failure failure = attempt(calls, places, results, unread);
             long failed = places.stream()
                     .filter(place -> results.get(place).isMissingNode())
                     .count();
@@ -201,8 +210,12 @@ final class NodeClient implements AutoCloseable {
         return endpoint.toString();
     }
 
+    private Failure attempt(RpcCall call, List<JsonNode> result) throws InterruptedException {
+        return attempt(List.of(call), List.of(0), result, Set.of());
+    }
+
     /** Sends the calls at those places, and fills in the results that come. Returns why any did not. */
-    private Failure attempt(List<RpcCall> calls, List<Integer> places, List<JsonNode> results)
+    private Failure attempt(List<RpcCall> calls, List<Integer> places, List<JsonNode> results, Set<String> unread)
             throws InterruptedException {
         List<RpcCall> request = places.stream().map(calls::get).toList();
         String method = request.getFirst().method();
@@ -210,7 +223,7 @@ final class NodeClient implements AutoCloseable {
         long startNanos = System.nanoTime();
         RpcResponse response;
         try {
-            response = endpoint.send(request, allowed);
+            response = endpoint.send(request, allowed, unread);
         } catch (HttpTimeoutException e) {
             LOG.warn("{} has not answered {} in {} ms; asking again", this, method, allowed.toMillis());
             return noAnswer(patience.timedOut(request, allowed) ? Cause.TIMEOUT : Cause.LAST_TIMEOUT, e);

@@ -22,9 +22,8 @@ record TracedBlock(CheckedBlock block, List<StateDiff> diffs, List<List<CallTrac
         block.takeDepositNonces(diffs);
         List<CheckedTransaction> transactions = block.transactions();
         List<CallTrace> first = calls(traced);
-        // Two echoes can cancel out, and then no balance tells them from true payments.
         List<Integer> unclear = IntStream.range(0, first.size())
-                .filter(i -> first.get(i).doubtful().size() > 1)
+                .filter(i -> Echoes.mayHideEachOther(first.get(i), block.header()))
                 .boxed()
                 .toList();
         List<CallTrace> asTraced = unclear.isEmpty() ? first : calls(tracers.byScript(traced, unclear));

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.ledger.Hash;
@@ -21,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Asks a node to trace blocks. The call tracer prints every call's input, which costs no gas, so a cheap transaction can
  * have a trace that no node can send. What fails is therefore asked for in smaller pieces: a block alone, then each of
- * its transactions, and at last with a script that leaves inputs out. The script is slow, and not every node runs
+ * its transactions, whose inputs are dropped as they arrive, and at last with a script that leaves them out. The script is slow, and not every node runs
  * scripts. Safe for any thread.
  */
 final class Tracers {
@@ -34,6 +35,9 @@ final class Tracers {
             "tracerConfig",
             Map.of("diffMode", true, "disableCode", true, "disableStorage", true));
     private static final Map<String, Object> CALLS = Map.of("tracer", "callTracer");
+
+    /** Of a call in a trace. */
+    private static final Set<String> UNREAD = Set.of("input", "output", "revertReason", "gas", "gasUsed");
 
     /** Geth gives a transaction 5 s unless it is told otherwise. */
     private static final Map<String, Object> PAYMENTS = Map.of("tracer", script(), "timeout", "120s");
@@ -81,7 +85,7 @@ final class Tracers {
         return traced;
     }
 
-    /** Traces the transactions at those places again with the script, whose SELFDESTRUCTs are certain, if the node can. */
+    /** Traces the transactions at those places again with the script, whose SELFDESTRUCTs are certain. */
     Traced byScript(Traced traced, List<Integer> places) throws InterruptedException {
         List<JsonNode> topCalls = new ArrayList<>(traced.topCalls());
         try {
@@ -93,10 +97,10 @@ final class Tracers {
         } catch (NodeBusyException e) {
             throw e;
         } catch (NodeException e) {
-            LOG.warn(
-                    "Judging the SELFDESTRUCTs of {} by balances alone: {}",
-                    traced.block().summary(),
-                    e.getMessage());
+            throw new NodeException(
+                    traced.block().summary() + " has SELFDESTRUCT payments that the call tracer may have made up, and"
+                            + " no balance tells. It needs a node that runs JavaScript tracers: " + e.getMessage(),
+                    e);
         }
         return new Traced(traced.block(), topCalls, traced.diffs());
     }
@@ -169,7 +173,7 @@ final class Tracers {
     }
 
     private JsonNode ofTransaction(Hash hash, Map<String, Object> tracer) throws InterruptedException {
-        JsonNode result = client.call("debug_traceTransaction", hash.toString(), tracer);
+        JsonNode result = client.callWithout(UNREAD, RpcCall.of("debug_traceTransaction", hash.toString(), tracer));
         if (!result.has("from")) {
             throw couldNotTrace(hash, result);
         }

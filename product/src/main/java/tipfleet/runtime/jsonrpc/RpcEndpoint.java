@@ -26,6 +26,7 @@ import tipfleet.runtime.net.AnswerTooLargeException;
 import tipfleet.runtime.net.Hosts;
 import tipfleet.runtime.net.HttpConnections;
 import tipfleet.runtime.net.HttpConnections.Answer;
+import tipfleet.runtime.net.HttpConnections.Body;
 import tipfleet.runtime.net.Transport;
 import tipfleet.runtime.os.SetupException;
 import tools.jackson.core.JacksonException;
@@ -88,11 +89,18 @@ public final class RpcEndpoint implements AutoCloseable {
      * @throws AnswerTooLargeException if it is over the limit
      */
     public RpcResponse send(List<RpcCall> calls, Duration timeout) throws IOException, InterruptedException {
+        return send(calls, timeout, Set.of());
+    }
+
+    /** The same, less the members of those names, which are dropped as they arrive. With any, the calls may arrive twice. */
+    public RpcResponse send(List<RpcCall> calls, Duration timeout, Set<String> unread)
+            throws IOException, InterruptedException {
         List<Map<String, Object>> batch = new ArrayList<>();
         for (RpcCall call : calls) {
             batch.add(Map.of("jsonrpc", "2.0", "id", batch.size(), "method", call.method(), "params", call.params()));
         }
-        Answer response = post(json.writeValueAsBytes(batch.size() == 1 ? batch.getFirst() : batch), timeout);
+        MemberFilter filter = unread.isEmpty() ? null : new MemberFilter(unread, maxResponseBytes, MAX_NESTING);
+        Answer response = post(json.writeValueAsBytes(batch.size() == 1 ? batch.getFirst() : batch), timeout, filter);
         Map<Integer, JsonNode> replies = new HashMap<>();
         List<JsonNode> errors = new ArrayList<>();
         for (JsonNode reply : parse(response)) {
@@ -128,11 +136,11 @@ public final class RpcEndpoint implements AutoCloseable {
     }
 
     /** Every redirect is followed with a POST, since a GET would lose the calls. */
-    private Answer post(byte[] body, Duration timeout) throws IOException, InterruptedException {
+    private Answer post(byte[] body, Duration timeout, @Nullable MemberFilter filter) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         URI target = url;
         for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
-            Answer response = postOnce(target, body, deadlineNanos);
+            Answer response = postOnce(target, body, deadlineNanos, filter);
             String location = response.headers().get("Location", "");
             if (!REDIRECTS.contains(response.status()) || location.isEmpty()) {
                 return response;
@@ -155,12 +163,12 @@ public final class RpcEndpoint implements AutoCloseable {
         return to;
     }
 
-    private Answer postOnce(URI target, byte[] body, long deadlineNanos) throws IOException, InterruptedException {
+    private Answer postOnce(URI target, byte[] body, long deadlineNanos, @Nullable MemberFilter filter) throws IOException, InterruptedException {
         HttpRequest head = HttpConnections.head(HttpMethod.POST, target);
         head.headers()
                 .set("Content-Type", "application/json")
                 .set("Content-Length", body.length)
-                .set("Accept-Encoding", "gzip")
+                .set("Accept-Encoding", filter == null ? "gzip" : "identity")
                 .set("User-Agent", "tipfleet");
         int at = url.getAuthority().lastIndexOf('@');
         if (at >= 0 && server(target).equals(server(url))) {
@@ -168,8 +176,15 @@ public final class RpcEndpoint implements AutoCloseable {
             head.headers().set("Authorization", "Basic " + Base64.getEncoder().encodeToString(password));
         }
         try {
-            return (Hosts.isSecure(target) ? secure() : plain)
-                    .exchangeOnce(server(target), head, body, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+            HttpConnections connections = Hosts.isSecure(target) ? secure() : plain;
+            Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            if (filter == null) {
+                return connections.exchangeOnce(server(target), head, body, left);
+            }
+            Answer answer = connections.exchange(server(target), head, new Body.Bytes(body), filter, left);
+            return answer.body().length > 0
+                    ? answer
+                    : new Answer(answer.status(), answer.headers(), filter.kept());
         } catch (IOException e) {
             if (e.getCause() instanceof ExecutionException failed
                     && failed.getCause() instanceof AnswerTooLargeException tooLarge) {

@@ -26,6 +26,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.protocol.ledger.Transaction;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
 import tipfleet.testing.KnownIssue;
@@ -285,6 +286,8 @@ class BranchReaderTest {
         }
 
         assertThat(read(truth.hash())).isEqualTo(truth);
+        assertThat(client.callWithout(Set.of("input"), RpcCall.of("trace", "0", Map.of("tracer", "callTracer"))))
+                .isEqualTo(trace(topCall));
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -204,6 +205,20 @@ class NodeClientTest {
 
         assertEchoes();
         never.cancel(true);
+    }
+
+    @Test
+    void membersThatAreNotReadDoNotCountAgainstTheLimitAndAllOthersDo() throws Exception {
+        String call = "{'input':'" + "0".repeat(90_000) + "','error':null,'calls':[{}],'logs':[],'depth':1}";
+        server.script = (method, params) -> json("[" + (call + ",").repeat(29) + call + "]");
+
+        try (NodeClient small = new NodeClient(server.url(), 1, 100_000)) {
+            assertThat(small.callWithout(Set.of("input"), RpcCall.of("trace")))
+                    .hasSize(30)
+                    .containsOnly(json("{'error':null,'calls':[{}],'logs':[],'depth':1}"));
+            assertThatThrownBy(() -> small.callWithout(Set.of("output"), RpcCall.of("trace")))
+                    .hasMessageContaining("over 100000 bytes");
+        }
     }
 
     private void assertEchoes() throws InterruptedException {
