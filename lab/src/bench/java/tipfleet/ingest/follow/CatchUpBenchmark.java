@@ -71,7 +71,7 @@ class CatchUpBenchmark {
             long startNanos = System.nanoTime();
             int read = 0;
             try (CatchUp ahead = new CatchUp(
-                    headers, new BranchReader(client, 1337, ChainRules.ETHEREUM), headers.header(0), BLOCKS)) {
+                    headers, new BranchReader(client, 1337, ChainRules.ETHEREUM, false), headers.header(0), BLOCKS)) {
                 for (Stride stride = ahead.next(); stride != null; stride = ahead.next()) {
                     read += stride.blocks().size();
                 }

@@ -257,7 +257,7 @@ class FollowerIT {
         awaitTip();
         Hash first = feed.ledger().head().hash();
         anvil.mine(1, random);
-        Block head = new BranchReader(closeLater(new NodeClient(anvil.url, 100)), 31_337, ChainRules.ETHEREUM)
+        Block head = new BranchReader(closeLater(new NodeClient(anvil.url, 100)), 31_337, ChainRules.ETHEREUM, true)
                 .read(Hash.parse(anvil.headHash()));
         awaitTip();
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.lab.fleet.Child;
 import tipfleet.protocol.ledger.Account;
@@ -44,6 +46,11 @@ import tools.jackson.databind.JsonNode;
 class LyingNodeIT {
     private static final Address PAYEE = new Address(0, 0, 0xabcd);
     private static final Address L1_FEE_VAULT = Address.parse("0x420000000000000000000000000000000000001a");
+
+    /** No proof backs up the other checks there. */
+    private static final long PUBLIC_CHAIN = 560_048;
+
+    private static final long UNKNOWN_CHAIN = 100;
 
     /** It signed {@link #AUTHORIZATION}, with the private key 0x0707...07. */
     private static final Address AUTHORITY = Address.parse("0x4a62316623ad457F02cDC5D997deD67a383EC569");
@@ -68,6 +75,8 @@ class LyingNodeIT {
 
     private ChainRules rules = ChainRules.ETHEREUM;
 
+    private long chainId = PUBLIC_CHAIN;
+
     @Test
     void aReceiptThatLostItsLogsGivesNoBlock() throws Exception {
         start();
@@ -86,8 +95,7 @@ class LyingNodeIT {
         delegate();
         anvil.mine();
         Map<List<Object>, JsonNode> replies = new LinkedHashMap<>();
-        proxy.script = (method, params) ->
-                replies.computeIfAbsent(List.of(method, params), call -> anvil.answer(method, params));
+        BiFunction<String, JsonNode, JsonNode> honest = remember(replies);
         Block truth = readHead();
 
         Map<Address, Account> state = anvil.state(truth.hash());
@@ -98,7 +106,7 @@ class LyingNodeIT {
                 proxy.script = (method, params) -> reply.getKey().equals(List.of(method, params))
                                 && !told.getAndSet(true)
                         ? lie
-                        : replies.computeIfAbsent(List.of(method, params), call -> anvil.answer(method, params));
+                        : honest.apply(method, params);
                 try {
                     Block block = read(truth.hash());
                     assertThat(block.transactions()).as("%s", lie).isEqualTo(truth.transactions());
@@ -175,7 +183,10 @@ class LyingNodeIT {
         for (int i = 0; i < 15; i++) {
             anvil.mine(1, random);
             assertNodeAgrees(readHead());
+            // Anvil's genesis has no true root.
+            chainId = UNKNOWN_CHAIN;
         }
+        chainId = PUBLIC_CHAIN;
         // Ether is burnt when a contract leaves it to itself, but since Cancun only if the contract is new.
         anvil.create(Evm.DESTROY_SELF);
         anvil.call("anvil_setCode", PAYEE.toString(), "0x" + Evm.DESTROY_SELF);
@@ -318,7 +329,7 @@ class LyingNodeIT {
 
         // The first transaction's trace has 5 MiB.
         try (NodeClient small = new NodeClient(proxy.url(), 100, 1 << 20)) {
-            assertThat(readUntilAnswered(new BranchReader(small, 31_337, rules))
+            assertThat(readUntilAnswered(new BranchReader(small, chainId, rules, false))
                             .transactions())
                     .flatMap(Transaction::transfers)
                     .map(Transfer::value)
@@ -363,7 +374,7 @@ class LyingNodeIT {
         start();
         Address emptied = new Address(0, 0, 0xe0);
         Address credited = new Address(0, 0, 0xe1);
-        BranchReader reader = new BranchReader(client, 31_337, rules, new AnvilEdits(client));
+        BranchReader reader = new BranchReader(client, chainId, rules, true);
         anvil.send(Map.of("to", emptied.toString(), "value", "0x5"));
         anvil.mine();
         Hash edited = Hash.parse(anvil.headHash());
@@ -379,6 +390,29 @@ class LyingNodeIT {
         assertThat(next.accounts()).contains(Account.unknown(emptied), new Account(credited, Amount.of(9), 7));
         assertThat(reader.read(next.hash())).as("read again later").isEqualTo(next);
         assertThat(reader.read(Hash.parse(anvil.headHash()))).isEqualTo(readHead());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "100, anvil_setBalance, 0x000000000000000000000000000000000000abcd, that nothing in it names",
+        "1337, anvil_setNonce, 0x70997970c51812dc3a010c7d01b50e0d17dc79c8, that nothing in it names",
+        "100, anvil_setBalance, 0x000f3df6d732807ef1319fb7b8bb8522d0beac02, other answers do not give"
+    })
+    void aChangeOutsideTheChainsRulesGivesNoBlock(long id, String edit, String account, String why) throws Exception {
+        start();
+        chainId = id;
+        // The proxy keeps the parent's proofs as they were, so the edit seems to be part of the next block.
+        remember(new HashMap<>());
+        anvil.mine();
+        anvil.mine();
+        readHead();
+
+        anvil.call(edit, account, "0x9");
+        anvil.mine();
+
+        assertThatThrownBy(this::readHead).hasMessageContaining(why);
+        proxy.script = anvil::answer;
+        assertThatThrownBy(this::readHead).hasMessageContaining("its state was edited");
     }
 
     @Test
@@ -472,6 +506,13 @@ class LyingNodeIT {
         anvil.mine();
     }
 
+    /** Has the proxy repeat what it has once said, and returns that script. */
+    private BiFunction<String, JsonNode, JsonNode> remember(Map<List<Object>, JsonNode> replies) {
+        proxy.script = (method, params) ->
+                replies.computeIfAbsent(List.of(method, params), call -> anvil.answer(method, params));
+        return proxy.script;
+    }
+
     private void refuse(Predicate<String> tracers) {
         proxy.script = (method, params) -> {
             if (tracers.test(params.at("/1/tracer").stringValue(""))) {
@@ -552,7 +593,7 @@ class LyingNodeIT {
     /** With no second try, which would hide whether the first noticed. */
     private Block read(Hash hash) throws InterruptedException {
         List<NodeException> failedChecks = new ArrayList<>();
-        return new BranchReader(client, 31_337, rules)
+        return new BranchReader(client, chainId, rules, false)
                 .readOnce(List.of(hash), failedChecks).stream().findFirst().orElseThrow(failedChecks::getFirst);
     }
 }

@@ -10,7 +10,6 @@ import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
-import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Keccak;
 import tools.jackson.databind.JsonNode;
 
@@ -34,7 +33,7 @@ final class AnvilEdits {
 
     /** Anvil's genesis header has no true root, so that block always counts as edited. */
     boolean isEdited(Hash block) throws InterruptedException {
-        JsonNode root = client.batch(List.of(proof(new Address(0, 0, 0), block)))
+        JsonNode root = client.batch(List.of(EthereumNode.proof(new Address(0, 0, 0), block)))
                 .getFirst()
                 .at("/accountProof/0");
         return !Hash.of(Keccak.hash(ReplyFields.parse(root, "proof", Hex::parse)))
@@ -61,7 +60,7 @@ final class AnvilEdits {
                 .map(Account::address)
                 .toList();
         Iterator<JsonNode> proofs = client.batch(
-                        empty.stream().map(address -> proof(address, block)).toList())
+                        empty.stream().map(address -> EthereumNode.proof(address, block)).toList())
                 .iterator();
         List<Address> absent = new ArrayList<>();
         for (Address address : empty) {
@@ -72,9 +71,5 @@ final class AnvilEdits {
             }
         }
         return absent;
-    }
-
-    private static RpcCall proof(Address address, Hash block) {
-        return RpcCall.of("eth_getProof", address.toString(), List.of(), Map.of("blockHash", block.toString()));
     }
 }

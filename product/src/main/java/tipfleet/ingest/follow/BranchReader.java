@@ -44,12 +44,13 @@ final class BranchReader {
     /** Null unless the node is anvil. */
     private final @Nullable AnvilEdits edits;
 
-    BranchReader(NodeClient client, long chainId, ChainRules rules) {
-        this(client, chainId, rules, null);
-    }
+    /** Null for anvil, and on a public chain, whose rules are known. Proofs of its old blocks can take a node down. */
+    private final @Nullable StateProofs proofs;
 
-    BranchReader(NodeClient client, long chainId, ChainRules rules, @Nullable AnvilEdits edits) {
-        this.edits = edits;
+    BranchReader(NodeClient client, long chainId, ChainRules rules, boolean anvil) {
+        boolean unknown = ChainRules.of(chainId).isEmpty();
+        this.edits = anvil ? new AnvilEdits(client) : null;
+        this.proofs = !anvil && (unknown || ChainRules.isForDevelopment(chainId)) ? new StateProofs(client, unknown) : null;
         this.client = client;
         this.node = new EthereumNode(client);
         this.tracers = new Tracers(client);
@@ -105,6 +106,9 @@ final class BranchReader {
         for (ChangedAccounts changes : traced) {
             try {
                 Explained explained = explain(changes, answers);
+                if (proofs != null) {
+                    proofs.check(changes, explained.accounts());
+                }
                 Block block = changes.block().toBlock(chainId, explained.calls(), explained.accounts());
                 blocks.add(edits == null ? block : edits.completed(block));
             } catch (NodeException e) {

@@ -40,7 +40,7 @@ final class ChainCopier {
         this.node = new EthereumNode(client);
         this.chainId = chainId;
         this.anvil = node.isAnvil();
-        this.reader = new BranchReader(client, chainId, rules, anvil ? new AnvilEdits(client) : null);
+        this.reader = new BranchReader(client, chainId, rules, anvil);
         this.fleet = fleet;
         this.feed = fleet.feed();
         this.witness = witness;

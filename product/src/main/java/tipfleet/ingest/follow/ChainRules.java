@@ -6,7 +6,7 @@ import java.util.Set;
 
 /**
  * The families of chains whose every change of a balance the follower can explain. Other chains credit accounts
- * outside transactions, as Gnosis and Polygon do for their bridges. No trace shows that, so no check could notice it.
+ * outside transactions, as Gnosis and Polygon do for their bridges. No trace shows that, and only {@link StateProofs} do.
  */
 public enum ChainRules {
     /** Mainnet, Sepolia, Holesky, Hoodi, and the ids of development nodes. */
@@ -25,6 +25,11 @@ public enum ChainRules {
         return Set.of(values()).stream()
                 .filter(rules -> rules.chainIds.contains(chainId))
                 .findFirst();
+    }
+
+    /** Anyone may run a chain under such an id. */
+    static boolean isForDevelopment(long chainId) {
+        return chainId == 1_337 || chainId == 31_337;
     }
 
     boolean allows(TransactionType type) {

@@ -75,6 +75,16 @@ final class ChangedAccounts {
         return block;
     }
 
+    /** Every account whose place in the state may have changed. Even a call that changes nothing deletes an empty one. */
+    Set<Address> touched() {
+        Set<Address> touched = new HashSet<>(candidates);
+        traced.topCalls().stream()
+                .flatMap(call -> call.findValues("to").stream())
+                .filter(to -> !to.isNull())
+                .forEach(to -> touched.add(ReplyFields.parse(to, "callee", Address::parse)));
+        return touched;
+    }
+
     /** What the node must be asked: each account that may have changed, before and after. */
     List<AccountAt> questions() {
         return Stream.of(block.summary().parent(), block.summary().hash())

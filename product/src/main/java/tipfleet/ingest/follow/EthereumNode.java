@@ -137,6 +137,10 @@ final class EthereumNode implements FleetTree.Headers {
         return accounts;
     }
 
+    static RpcCall proof(Address address, Hash block) {
+        return RpcCall.of("eth_getProof", address.toString(), List.of(), Map.of("blockHash", block.toString()));
+    }
+
     /** Checks a reply to {@code eth_getBlockByHash}, and returns it. */
     static JsonNode requireBlock(Hash hash, JsonNode reply) {
         if (!ReplyFields.hash(present(reply, hash), "hash").equals(hash)) {

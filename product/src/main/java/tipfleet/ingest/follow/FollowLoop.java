@@ -156,7 +156,7 @@ final class FollowLoop implements Runnable {
             ChainRules rules = Optional.ofNullable(settings.rules())
                     .or(() -> ChainRules.of(chainId))
                     .orElseThrow(() -> new SetupException("the rules of chain " + chainId + " are unknown, and a"
-                            + " balance that it changes outside any transaction would be wrong for good. If it changes"
+                            + " balance that it changes outside any transaction cannot be found. If it changes"
                             + " balances only as Ethereum or the OP Stack does, give --rules ethereum or op-stack"));
             copier = new ChainCopier(client, chainId, rules, fleet, witness, status);
         }

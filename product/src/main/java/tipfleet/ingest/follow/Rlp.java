@@ -2,6 +2,8 @@ package tipfleet.ingest.follow;
 
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.BigIntegers;
@@ -33,6 +35,33 @@ final class Rlp {
 
     static byte[] list(List<byte[]> items) {
         return list(items.toArray(byte[][]::new));
+    }
+
+    /** The byte strings in a list, which must be well formed. */
+    static List<byte[]> items(byte[] list) {
+        ByteBuffer rest = ByteBuffer.wrap(payload(ByteBuffer.wrap(list)));
+        List<byte[]> items = new ArrayList<>();
+        while (rest.hasRemaining()) {
+            items.add(payload(rest));
+        }
+        return items;
+    }
+
+    private static byte[] payload(ByteBuffer in) {
+        int first = Byte.toUnsignedInt(in.get());
+        if (first < STRING) {
+            return new byte[] {(byte) first};
+        }
+        int length = first - (first < LIST ? STRING : LIST);
+        return take(in, length <= LONGEST_SHORT_FORM
+                ? length
+                : new BigInteger(1, take(in, length - LONGEST_SHORT_FORM)).intValueExact());
+    }
+
+    private static byte[] take(ByteBuffer in, int count) {
+        byte[] taken = new byte[count];
+        in.get(taken);
+        return taken;
     }
 
     private static byte[] prefixed(int kind, byte[] payload) {

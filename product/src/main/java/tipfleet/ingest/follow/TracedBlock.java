@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tipfleet.ingest.follow.Tracers.Traced;
 import tipfleet.protocol.ledger.Address;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A block, and what the tracers say of each of its transactions.
@@ -15,7 +16,7 @@ import tipfleet.protocol.ledger.Address;
  * @param readings the ways to read its call traces, likeliest first. Where the prestate tracer has left out an account,
  *     {@link Echoes} may be misled, and the block's balances may still show that all or none were echoes
  */
-record TracedBlock(CheckedBlock block, List<StateDiff> diffs, List<List<CallTrace>> readings) {
+record TracedBlock(CheckedBlock block, List<JsonNode> topCalls, List<StateDiff> diffs, List<List<CallTrace>> readings) {
     static TracedBlock of(Traced traced, Tracers tracers) throws InterruptedException {
         List<StateDiff> diffs = traced.diffs().stream().map(StateDiff::of).toList();
         CheckedBlock block = traced.block();
@@ -36,6 +37,7 @@ record TracedBlock(CheckedBlock block, List<StateDiff> diffs, List<List<CallTrac
                 asTraced.stream().map(trace -> trace.without(trace.doubtful())).toList();
         return new TracedBlock(
                 block,
+                traced.topCalls(),
                 diffs,
                 Stream.of(likeliest, noEchoes, allEchoes).distinct().toList());
     }

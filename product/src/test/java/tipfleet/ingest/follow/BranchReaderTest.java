@@ -29,7 +29,6 @@ import tipfleet.protocol.ledger.Transaction;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Keccak;
 import tipfleet.storage.ethereum.Quantity;
-import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -264,17 +263,23 @@ class BranchReaderTest {
         Hash hash = seal();
         receipt.put("status", "0x1");
 
-        assertThat(new BranchReader(client, 1, ChainRules.ETHEREUM).read(hash).transactions())
+        assertThat(new BranchReader(client, 1, ChainRules.ETHEREUM, false).read(hash).transactions())
                 .hasSize(1);
     }
 
     @Test
-    void aCreditOutsideTheChainsRulesIsPublishedOrStopsTheFollower() throws Exception {
+    void aChainWhoseRulesAreOnlyTheOperatorsWordGivesNoBlockWithoutProofs() {
         balances.put(7, ETHER);
+        Hash hash = seal();
+        server.script = (method, params) -> {
+            if (method.equals("eth_getProof")) {
+                throw new ScriptedServer.RpcError(-32602, "distance to target block exceeds maximum proof window");
+            }
+            return answer(method, params);
+        };
 
-        List<Account> published = read(seal()).accounts();
-
-        KnownIssue.shows(() -> assertThat(published).contains(new Account(address(7), Amount.of(ETHER), 0)));
+        assertThatThrownBy(() -> new BranchReader(client, 100, ChainRules.ETHEREUM, false).read(hash))
+                .hasMessageContainingAll("must give eth_getProof", "proof window");
     }
 
     @Test
@@ -319,12 +324,12 @@ class BranchReaderTest {
     void theDaoForkIsNotPassedWithWrongBalances() {
         block.put("number", "0x1d4c00");
 
-        assertThatThrownBy(() -> new BranchReader(client, 1, ChainRules.ETHEREUM).read(seal()))
+        assertThatThrownBy(() -> new BranchReader(client, 1, ChainRules.ETHEREUM, false).read(seal()))
                 .hasMessageContaining("state dump");
     }
 
     private Block read(Hash hash) throws InterruptedException {
-        List<Block> read = new BranchReader(client, 5, ChainRules.ETHEREUM).read(List.of(hash));
+        List<Block> read = new BranchReader(client, 560_048, ChainRules.ETHEREUM, false).read(List.of(hash));
         return Stride.confirmed(read, new EthereumNode(client)).blocks().getFirst();
     }
 

@@ -1,0 +1,96 @@
+package tipfleet.ingest.follow;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import tipfleet.ingest.follow.TrieComparison.Outcome;
+import tipfleet.protocol.ledger.Account;
+import tipfleet.protocol.ledger.Address;
+import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.ledger.Hex;
+import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
+
+/**
+ * Proves from two headers' state roots that a block changed no balance or nonce but those that are to be published. A
+ * credit outside the chain's supposed rules shows nowhere else. Safe for any thread.
+ */
+final class StateProofs {
+    /** Their storage changes outside any transaction: EIPs 4788, 2935, 7002 and 7251. The last gets code at the OP Stack's Canyon. */
+    private static final List<Address> SYSTEM_CONTRACTS = Stream.of(
+                    "0x000f3df6d732807ef1319fb7b8bb8522d0beac02",
+                    "0x0000f90827f1c53a10cb7a02335b175320002935",
+                    "0x00000961ef480eb55e80d19ad83579a64c007002",
+                    "0x0000bbddc7ce488642fb579f8b00f3a590007251",
+                    "0x13b0d85ccb8bf860b6b79af3029fca081ae9bef2")
+            .map(Address::parse)
+            .toList();
+
+    private final NodeClient client;
+    private final EthereumNode node;
+    private final boolean required;
+
+    /** @param required false to pass a block of which the node gives no proofs */
+    StateProofs(NodeClient client, boolean required) {
+        this.client = client;
+        this.node = new EthereumNode(client);
+        this.required = required;
+    }
+
+    /** Throws a {@link NodeException} unless the published accounts are all that changed. */
+    void check(ChangedAccounts changes, List<Account> published) throws InterruptedException {
+        BlockHeader block = changes.block().summary();
+        if (!required && !client.answers(EthereumNode.proof(SYSTEM_CONTRACTS.getFirst(), block.parent()))) {
+            return;
+        }
+        Set<Address> addresses = changes.touched();
+        addresses.addAll(SYSTEM_CONTRACTS);
+        List<byte[]> nodes = proofNodes(addresses, block);
+        if (nodes.isEmpty() && !required) {
+            return;
+        }
+        Outcome outcome = TrieComparison.of(
+                node.stateRoot(block.parent()),
+                ReplyFields.hash(changes.block().header().json(), "stateRoot"),
+                addresses,
+                nodes);
+        if (!outcome.unexplained().isEmpty()) {
+            throw new NodeException(("by its state root, block %s changed an account that nothing in it names, whose hashed"
+                            + " address begins with 0x%s. The chain has other rules, or the node's traces are wrong")
+                    .formatted(block, outcome.unexplained().getFirst()));
+        }
+        outcome.changed().removeAll(new HashSet<>(published));
+        if (!outcome.changed().isEmpty()) {
+            throw new NodeException("by its state root, block " + block + " left " + outcome.changed().getFirst()
+                    + ", which its transactions and the node's other answers do not give");
+        }
+        if (!outcome.complete()) {
+            throw new NodeException("the node's proofs do not lead to the state roots of " + block
+                    + " and its parent: its state was edited, or is damaged");
+        }
+    }
+
+    private List<byte[]> proofNodes(Set<Address> addresses, BlockHeader block) throws InterruptedException {
+        List<RpcCall> calls = new ArrayList<>();
+        for (Hash state : List.of(block.parent(), block.hash())) {
+            addresses.forEach(address -> calls.add(EthereumNode.proof(address, state)));
+        }
+        try {
+            return client.batch(calls).stream()
+                    .flatMap(proof -> proof.path("accountProof").valueStream())
+                    .distinct()
+                    .map(encoded -> ReplyFields.parse(encoded, "proof", Hex::parse))
+                    .toList();
+        } catch (NodeBusyException e) {
+            throw e;
+        } catch (NodeException e) {
+            if (required) {
+                throw new NodeException("on a chain whose rules are not known, the node must give eth_getProof for " + block
+                + " and its parent, or a credit could be missed: " + e.getMessage(), e);
+            }
+            return List.of();
+        }
+    }
+}
