@@ -57,7 +57,11 @@ final class Injector {
         }
         LOG.info("{} {}", step.kind(), nodes);
         Undo undo = begin(step, nodes);
-        log.began(step.kind(), ids(nodes));
+        if (step.kind() == FaultKind.DELAY) {
+            log.beganDelay(ids(nodes), step.amount());
+        } else {
+            log.began(step.kind(), ids(nodes));
+        }
         for (LocalNode node : nodes) {
             finishBeginning(step.kind(), node, random);
         }

@@ -21,6 +21,9 @@ final class Conditions {
     /** A fault is logged once it has taken effect, so its first effects come a little earlier. */
     private static final long ONSET = 500 * Times.MILLISECOND;
 
+    /** A longer delay, or one of unknown length, may be as good as a cut. */
+    private static final long HARMLESS_DELAY = 100 * Times.MILLISECOND;
+
     /** A time in which a node may not have been doing its part. */
     record Impairment(String node, FaultKind kind, Period period) {}
 
@@ -39,11 +42,15 @@ final class Conditions {
                 long back = Math.min(backAt(run, fault, node), end + returnLimit(fault.kind()));
                 Period period = new Period(fault.startMicros() - ONSET - run.clockSlack(), back + run.clockSlack());
                 turningPoints.addAll(List.of(end, period.start(), period.end()));
-                if (fault.kind() != FaultKind.CLOCK_STEP) {
+                if (impairs(fault)) {
                     impairments.add(new Impairment(node, fault.kind(), period));
                 }
             }
         }
+    }
+
+    private static boolean impairs(Fault fault) {
+        return fault.kind() != FaultKind.CLOCK_STEP && fault.delayMicros() > HARMLESS_DELAY;
     }
 
     static long returnLimit(FaultKind kind) {
@@ -121,18 +128,24 @@ final class Conditions {
 
     /** When the promises let the tip wait: no quorum, neither every node nor the archive, no block from the feeds, or most live replicas without it. */
     List<Period> tipMayWait() {
-        return when(moment -> fleetCannotAdvance(moment)
+        return when(moment -> fleetCannotAdvance(moment, _ -> true)
                 || impaired(NodeRole.FEED, moment, _ -> true) > 0
                 || faulty(NodeRole.LEDGER, moment));
     }
 
     /** The same for a block that has already spread, and so needs neither the feed nor the ledger. */
     List<Period> spreadBlockMayWait() {
-        return when(this::fleetCannotAdvance);
+        return when(moment -> fleetCannotAdvance(moment, _ -> true));
     }
 
-    private boolean fleetCannotAdvance(long moment) {
-        long sound = log.replicas() - impaired(NodeRole.REPLICA, moment, _ -> true);
+    /** The same for a block that most replicas hold. A stall explains nothing where the replica's log says what it held. */
+    List<Period> heldBlockMayWait(Predicate<String> hasLog) {
+        Predicate<Impairment> counts = one -> one.kind() != FaultKind.STALL || !hasLog.test(one.node());
+        return when(moment -> fleetCannotAdvance(moment, counts));
+    }
+
+    private boolean fleetCannotAdvance(long moment, Predicate<Impairment> counts) {
+        long sound = log.replicas() - impaired(NodeRole.REPLICA, moment, counts);
         boolean tipCouldBeLost =
                 faulty(NodeRole.ARCHIVE, moment) && impaired(NodeRole.COORDINATOR, moment, _ -> true) > 0;
         return quorumInDoubt(moment)
@@ -162,16 +175,16 @@ final class Conditions {
 
     private boolean fleetCannotAnswer(long moment) {
         return quorumInDoubt(moment)
-                || impaired(NodeRole.REPLICA, moment, kind -> kind != FaultKind.STALL) >= log.replicas();
+                || impaired(NodeRole.REPLICA, moment, one -> one.kind() != FaultKind.STALL) >= log.replicas();
     }
 
     private boolean quorumInDoubt(long moment) {
         return log.coordinators() - impaired(NodeRole.COORDINATOR, moment, _ -> true) < log.quorum();
     }
 
-    private long impaired(NodeRole role, long moment, Predicate<FaultKind> counts) {
+    private long impaired(NodeRole role, long moment, Predicate<Impairment> counts) {
         return impairments.stream()
-                .filter(impairment -> impairment.period().contains(moment) && counts.test(impairment.kind()))
+                .filter(impairment -> impairment.period().contains(moment) && counts.test(impairment))
                 .map(Impairment::node)
                 .filter(node -> NodeRole.of(node) == role)
                 .distinct()
@@ -180,7 +193,7 @@ final class Conditions {
 
     private Stream<Fault> active(long moment) {
         return log.faults().stream()
-                .filter(fault -> fault.kind() != FaultKind.CLOCK_STEP)
+                .filter(Conditions::impairs)
                 .filter(fault -> fault.startMicros() <= moment && moment < fault.endMicros());
     }
 

@@ -21,7 +21,7 @@ final class HeldBlocksCheck {
         this.run = run;
         this.spread = spread;
         this.blocks = blocks;
-        this.cannotAdvance = conditions.spreadBlockMayWait();
+        this.cannotAdvance = conditions.heldBlockMayWait(spread::hasWholeLog);
         this.violations = violations;
     }
 

@@ -47,6 +47,10 @@ final class Spread {
         return logs.size();
     }
 
+    boolean hasWholeLog(String replica) {
+        return logs.containsKey(replica) && conditions.livesWithWrongClock(replica).isEmpty();
+    }
+
     Held of(Published block) {
         return known.computeIfAbsent(block, this::count);
     }

@@ -7,6 +7,7 @@ import java.util.Map;
  * One thing done to some nodes.
  *
  * @param startMicros a moment by which it had taken effect
+ * @param delayMicros how long packets are held; {@link #NEVER} unless it is a delay whose length was logged
  * @param healedMicros for each node that was healed, a moment at which it had not been yet
  * @param readyMicros when each healed node was seen to take part again, if anyone looked
  */
@@ -14,6 +15,7 @@ public record Fault(
         FaultKind kind,
         List<String> nodes,
         long startMicros,
+        long delayMicros,
         Map<String, Long> healedMicros,
         Map<String, Long> readyMicros) {
     /** Later than any run, with room to add a duration. */

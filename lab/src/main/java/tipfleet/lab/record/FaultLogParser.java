@@ -23,6 +23,7 @@ import tipfleet.protocol.ledger.Hash;
  * 1800000012.250 kill replica-7 coordinator-1
  * 1800000020 heal replica-7 coordinator-1
  * 1800000023.5 ready coordinator-1         # optional
+ * 1800000025 delay feed-0 ms=50            # the length is optional
  * 1800000031 clock-right replica-7         # optional, after a clock-step
  * 1800000090 export 0x5f.. intact          # or lost
  * </pre>
@@ -37,6 +38,8 @@ public final class FaultLogParser {
             + " coordinators=([1-9])(?: tip-read=(lease|confirm))? clock-error-ms=([0-9]{1,6})");
 
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,11}(\\.[0-9]{1,9})?");
+
+    private static final Pattern DELAY = Pattern.compile("ms=([0-9]{1,9})");
 
     private record Line(int number, List<String> words) {}
 
@@ -121,13 +124,17 @@ public final class FaultLogParser {
         }
     }
 
-    private void begin(FaultKind kind, List<String> nodes, long micros) {
+    private void begin(FaultKind kind, List<String> words, long micros) {
+        Matcher delay = DELAY.matcher(words.getLast());
+        boolean timed = kind == FaultKind.DELAY && words.size() > 1 && delay.matches();
+        List<String> nodes = timed ? words.subList(0, words.size() - 1) : words;
+        long delayMicros = timed ? Long.parseLong(delay.group(1)) * 1000 : Fault.NEVER;
         for (String node : nodes) {
             if (NodeRole.of(node).isFront() && !addresses.containsValue(node)) {
                 throw new IllegalArgumentException("no 'node' line gives the URL or host of " + node);
             }
         }
-        faults.add(new Fault(kind, nodes.stream().distinct().toList(), micros, new HashMap<>(), new HashMap<>()));
+        faults.add(new Fault(kind, nodes.stream().distinct().toList(), micros, delayMicros, new HashMap<>(), new HashMap<>()));
     }
 
     private void heal(String node, long micros) {

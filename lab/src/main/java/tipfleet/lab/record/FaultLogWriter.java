@@ -6,6 +6,7 @@ import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import tipfleet.protocol.ledger.Hash;
 
@@ -25,6 +26,10 @@ public final class FaultLogWriter implements AutoCloseable {
     /** Call it once the fault has taken effect. */
     public void began(FaultKind kind, List<String> nodes) {
         timed(kind + " " + String.join(" ", nodes));
+    }
+
+    public void beganDelay(List<String> nodes, Duration length) {
+        timed(FaultKind.DELAY + " " + String.join(" ", nodes) + " ms=" + length.toMillis());
     }
 
     /** Call it before undoing anything. */

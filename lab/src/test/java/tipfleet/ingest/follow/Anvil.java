@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.zip.GZIPInputStream;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.lab.fleet.Child;
@@ -115,6 +116,13 @@ final class Anvil implements AutoCloseable {
     /** The same, but it never shows a {@link #fork} half made. */
     synchronized JsonNode answerBetweenForks(String method, JsonNode params) {
         return answer(method, params);
+    }
+
+    /** The script, behind a name that gets none of anvil's special treatment. */
+    static BiFunction<String, JsonNode, JsonNode> callingItselfGeth(BiFunction<String, JsonNode, JsonNode> script) {
+        return (method, params) -> method.equals("web3_clientVersion")
+                ? ScriptedServer.JSON.valueToTree("Geth")
+                : script.apply(method, params);
     }
 
     ObjectNode dumpState() throws IOException {

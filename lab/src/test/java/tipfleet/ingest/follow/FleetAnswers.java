@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import tipfleet.lab.fleet.Child;
+import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.jsonrpc.RpcEndpoint.RpcCall;
 import tipfleet.storage.ethereum.Quantity;
 import tools.jackson.databind.JsonNode;
@@ -94,22 +95,27 @@ record FleetAnswers(URI url, Anvil anvil, Random random) {
             List<JsonNode> ours = fleet.batch(calls);
             List<JsonNode> theirs = node.batch(calls);
             for (int i = 0; i < calls.size(); i++) {
-                assertThat(sizeless(ours.get(i))).as("%s", calls.get(i)).isEqualTo(sizeless(standard(theirs.get(i))));
+                assertThat(ours.get(i)).as("%s", calls.get(i)).isEqualTo(standard(theirs.get(i)));
             }
         }
     }
 
-    /** Drops what anvil adds to the specification: two fields, and a price of blobs where there are none. */
-    private static JsonNode standard(JsonNode answer) {
-        answer.findParents("totalDifficulty").forEach(block -> block.asObject().remove("totalDifficulty"));
-        answer.findParents("cumulativeGasUsed")
-                .forEach(receipt -> receipt.asObject().remove(List.of("blockTimestamp", "blobGasPrice")));
+    /**
+     * Mends where anvil departs from the specification: two more fields, a price of blobs where there are none, and a size
+     * that is a few bytes less than the block's encoding.
+     */
+    private JsonNode standard(JsonNode answer) {
+        for (JsonNode block : answer.findParents("totalDifficulty")) {
+            int size = ReplyFields.parse(anvil.call("debug_getRawBlock", block.get("hash")), "block", Hex::parse).length;
+            block.asObject().put("size", Quantity.format(size)).remove("totalDifficulty");
+        }
+        for (JsonNode receipt : answer.findParents("cumulativeGasUsed")) {
+            receipt.asObject().remove("blockTimestamp");
+            if (!receipt.hasNonNull("blobGasUsed")) {
+                receipt.asObject().remove("blobGasPrice");
+            }
+        }
         return answer;
-    }
-
-    /** Anvil's size of a block is a few bytes less than its encoding. BranchReaderTest checks ours. */
-    private static JsonNode sizeless(JsonNode answer) {
-        return answer.isObject() ? answer.asObject().without("size") : answer;
     }
 
     void awaitTip() {

@@ -298,9 +298,7 @@ class FollowerFailoverIT {
         Child healthy = follow(first.url());
         answers.awaitTip();
         healthy.close();
-        first.script = (method, params) -> method.equals("web3_clientVersion")
-                ? JSON.valueToTree("Geth")
-                : stuckAt(dead).apply(method, params);
+        first.script = Anvil.callingItselfGeth(stuckAt(dead));
 
         follow(first.url());
 

@@ -3,7 +3,6 @@ package tipfleet.ingest.follow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static tipfleet.ingest.follow.ScriptedServer.JSON;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -179,8 +178,7 @@ class FollowerIT {
 
     @Test
     void anotherKindOfNodeIsFollowedOnlyFromAWholeState() throws Exception {
-        proxy.script = (method, params) ->
-                method.equals("web3_clientVersion") ? JSON.valueToTree("Geth") : anvil.answer(method, params);
+        proxy.script = Anvil.callingItselfGeth(anvil::answer);
         anvil.mine(30, random);
         ObjectNode dump = anvil.dumpState();
         Path whole = Files.writeString(folder.resolve("whole.json"), dump.toString());
@@ -200,8 +198,7 @@ class FollowerIT {
 
     @Test
     void aLargeStateArrivesInPartsAndNoBalanceIsGivenUntilItIsWhole() throws Exception {
-        proxy.script = (method, params) ->
-                method.equals("web3_clientVersion") ? JSON.valueToTree("Geth") : anvil.answer(method, params);
+        proxy.script = Anvil.callingItselfGeth(anvil::answer);
         anvil.mine(30, random);
         ObjectNode dump = anvil.dumpState();
         Path file = Files.writeString(folder.resolve("state.json"), dump.toString());
@@ -231,9 +228,7 @@ class FollowerIT {
 
     @Test
     void aForkThatReplacesAPartOfTheStateIsCrossedInOneStep() throws Exception {
-        proxy.script = (method, params) -> method.equals("web3_clientVersion")
-                ? JSON.valueToTree("Geth")
-                : anvil.answerBetweenForks(method, params);
+        proxy.script = Anvil.callingItselfGeth(anvil::answerBetweenForks);
         anvil.mine(1, random);
         ObjectNode dump = anvil.dumpState();
         Path file = Files.writeString(folder.resolve("state.json"), dump.toString());
@@ -346,10 +341,7 @@ class FollowerIT {
         anvil.mine(5, random);
         await().atMost(Child.PATIENCE).until(() -> feed.ledger().head().height() == 5);
 
-        fleet.feed().kill();
-        Files.move(fleet.feed().data(), folder.resolve("lost-disk"));
-        fleet.feed().start();
-        fleet.nodes(Role.REPLICA).forEach(LocalNode::start);
+        wipeFeedAndStartReplicas();
 
         assertFleetCatchesUp();
     }
@@ -363,12 +355,16 @@ class FollowerIT {
         await().atMost(Child.PATIENCE).until(() -> follower.output().contains("Published up to 2:"));
         proxy.status = () -> 503;
 
+        wipeFeedAndStartReplicas();
+
+        awaitTip();
+    }
+
+    private void wipeFeedAndStartReplicas() throws IOException {
         fleet.feed().kill();
         Files.move(fleet.feed().data(), folder.resolve("lost-disk"));
         fleet.feed().start();
         fleet.nodes(Role.REPLICA).forEach(LocalNode::start);
-
-        awaitTip();
     }
 
     private void assertFleetCatchesUp() throws Exception {

@@ -74,6 +74,25 @@ class HeldBlocksTest {
     }
 
     @Test
+    void aStallOfMostReplicasExcusesNoBlockThatTheyAlreadyHeld() throws IOException {
+        Imports imports = (replica, published) -> Math.max(published + 0.05, replica != 1 && published > 21 ? 30 : 0);
+        ImaginedRun run = run().at(21, "stall " + STEPPED + " replica-4").at(30, "heal " + STEPPED + " replica-4");
+
+        CheckReport report = run.withLogs(imports).check((_, s) -> rightAnswer(between(s, 20, 30) ? 20 : s));
+
+        assertBroken(report, "although most replicas held");
+    }
+
+    @Test
+    void aShortDelayIsNoLossOfTheQuorumAndNoOutageOfTheArchive() throws IOException {
+        for (String nodes : List.of("coordinator-0 coordinator-1", "coordinator-0 archive")) {
+            assertThat(heldUntil(25, delayed(nodes, "").withLogs(QUICK)).anyBroken()).isFalse();
+            assertThat(heldUntil(25, delayed(nodes, " ms=900").withLogs(QUICK)).anyBroken()).isFalse();
+            assertBroken(heldUntil(25, delayed(nodes, " ms=50").withLogs(QUICK)), "the tip was held for 5.00 s");
+        }
+    }
+
+    @Test
     void aTipThatIsLetGoMustAlsoCatchUp() throws IOException {
         CheckReport report = killed().withLogs(QUICK)
                 .check((replica, s) -> replica == 1 && s >= 20
@@ -204,6 +223,10 @@ class HeldBlocksTest {
 
     private ImaginedRun run() {
         return new ImaginedRun(directory.resolve("run-" + runs++));
+    }
+
+    private ImaginedRun delayed(String nodes, String length) {
+        return killed().at(19, "delay " + nodes + length).at(30, "heal " + nodes);
     }
 
     private ImaginedRun killed() {

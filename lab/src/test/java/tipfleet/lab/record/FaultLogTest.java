@@ -29,6 +29,7 @@ class FaultLogTest {
                         FaultKind.POWER_LOSS,
                         List.of("replica-7", "coordinator-1"),
                         10_250_000,
+                        Fault.NEVER,
                         Map.of("coordinator-1", 11_000_000L),
                         Map.of("coordinator-1", 12_000_000L)));
         assertThat(log.nameOf("http://host17:7100")).isEqualTo("replica-7");

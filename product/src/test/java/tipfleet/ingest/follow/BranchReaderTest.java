@@ -241,6 +241,8 @@ class BranchReaderTest {
 
         assertThat(JSON.readTree(published.ethereum().array()).findValue("blobGasUsed"))
                 .isEqualTo(json("'0x20000'"));
+        assertThat(JSON.readTree(published.ethereum().array()).findValue("blobGasPrice"))
+                .isEqualTo(json("'0x5'"));
     }
 
     @Test
