@@ -9,13 +9,16 @@ input. Its trace had 275 MiB, over the follower's limit.
 remembers where the usual tracer failed, since that may have taken the node down. A reply that is too large is not asked for again, and
 the limit follows the heap.
 
-Two other ways were rejected. Skipping inputs while parsing moves the limit to the node, and a full block of such calls has a trace of over 100 GB. The prestate
-differences give only net changes, so `transfers` would have been wrong.
+That still stopped at a node without scripts. So a transaction's own trace is now read as a stream, and its inputs are dropped as they arrive (`MemberFilter`). This moves the limit to the node,
+and a full block of such calls has a trace of over 100 GB, so the script stays as the last resort.
 
 I had planned a script of `enter` and `exit` hooks alone. The source of revm-inspectors 0.39.0, which anvil and reth use, shows that its hooks never
 report a failed CREATE, and give a SELFDESTRUCT as a repeat of the running call. The script reads both from the steps.
 
-**Cost.** The script is slow, since it sees every step. It has run on anvil, and was only read against geth's `eth/tracers/js/goja.go`. A node that runs
-no scripts, or needs over 120 s, still stops the follower at such a block.
+**Cost.** The script is slow, since it sees every step. It has run on anvil, and was only read against geth's `eth/tracers/js/goja.go`.
 
-**Tests.** `LyingNodeIT.aTransactionWhoseCallTraceIsTooLargeToTakeIsReadWithItsPayments` and `theScriptForLargeTracesGivesTheSameBlocksAsTheCallTracer`.
+**What remains.** A node that gives neither trace within 120 s stops the follower. Nothing else lists a transaction's payments: the prestate differences give only net
+changes, so `transfers` could be wrong, and the opcode logger prints the whole stack at every step.
+
+**Tests.** `LyingNodeIT.aTransactionWhoseCallTraceIsTooLargeToTakeIsReadWithItsPaymentsByEitherTracer` and `theScriptForLargeTracesGivesTheSameBlocksAsTheCallTracer`, and
+`NodeClientTest.membersThatAreNotReadDoNotCountAgainstTheLimitAndAllOthersDo`. `LyingNodeIT.aTransactionThatTheNodeCanTraceInNoWayIsPassed` is expected to fail.

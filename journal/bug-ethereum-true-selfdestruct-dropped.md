@@ -12,6 +12,10 @@ differences show that the payer kept the money (`Echoes`). The block's balances 
 My first fix stopped there. But two false repeats that cancel out within one transaction give the same trace and balances as two true ones. So a transaction
 with several is traced again, with [the script](bug-ethereum-big-trace-stops-follower.md) that reads each SELFDESTRUCT from the steps.
 
-**What remains.** With a node that has the tracer's fault and runs no scripts, such a pair is believed. Both payers must be contracts that run SELFDESTRUCT, and neither gains anything.
+At first such a pair was believed if the node ran no scripts, which stored two payments that were never made. The follower now stops there and says why. It needs the script only
+where one payer has a part in two repeats; otherwise each payer's balance tells. The opcode logger would be a third witness, but anvil's is empty by default.
 
-**Test.** `LyingNodeIT.trueSelfDestructsThatCancelOutInABlockAndAnEchoBesideThemAreToldApart`.
+**Cost.** Anyone can send such a transaction, and so stop a follower none of whose nodes runs JavaScript tracers, even if their call tracer is sound.
+
+**Tests.** `LyingNodeIT.trueSelfDestructsThatCancelOutInABlockAndAnEchoBesideThemAreToldApart`, `echoesThatMayCancelOutGiveNoBlockIfTheNodeRunsNoScripts` and
+`anEchoAndATrueSelfDestructOfOtherPayersInOneTransactionNeedNoScript`.

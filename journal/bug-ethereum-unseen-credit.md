@@ -1,4 +1,4 @@
-# A credit by `anvil_setBalance` was missed for good
+# A credit outside any transaction was missed for good
 
 Known from the manual, and reproduced by a model that tested the follower: 1 ether and nonce 7 at the node, 0 and 0 at the fleet, three blocks later.
 
@@ -14,7 +14,27 @@ balances from the prestate trace, and the replay must still agree.
 
 **Cost.** On anvil, two more calls a block, and a dump and half a second after each edit and at block 1. Other nodes get no more calls.
 
-**What remains.** Between the edit and the next block, the fleet answers as the block was mined. On another chain, a credit outside the
-rules that `--rules` claims, or a change that both tracers lose on both sides, shows only in the state root, which takes the whole trie.
+Between the edit and the next block, the fleet answers as the block was mined.
 
-**Test.** `LyingNodeIT.whatAnvilsCommandsEditIsPublishedWithTheNextBlock`.
+## On other nodes
+
+I first wrote that such a credit shows only in the state root, "which takes the whole trie". It does not. Proofs of the accounts that a block names, at
+the block and at its parent, give the hash of every subtree beside their paths. If one of those differs, something else has changed (`TrieComparison`). The
+address cannot be found from its hash, so the follower stops and says so. The proofs also confirm each balance and nonce that changed.
+
+| Chain | Proofs |
+| --- | --- |
+| Its rules are only the word of `--rules` | Required |
+| The development ids, on a node other than anvil | Checked whenever the node gives them |
+| A public chain whose rules are known | Not asked for. Reth gives none of a parent by default, and op-reth is said to run out of memory at old ones |
+
+System contracts change their storage outside any transaction, so they are asked about too; their addresses are from the source of geth and op-geth. My first
+version stopped at honest blocks, since anvil keeps an empty account where a creation has failed. Every transaction's target is now included.
+
+**Cost.** Two proofs for each account, one block at a time. With `--rules`, a node without them, or a chain with a system contract of its own, now stops
+the follower. Only anvil's proofs have been tried.
+
+**What remains.** On a public chain, a change that both tracers lose on both sides, which takes a node that is wrong twice.
+
+**Tests.** `LyingNodeIT.whatAnvilsCommandsEditIsPublishedWithTheNextBlock`, `aChangeOutsideTheChainsRulesGivesNoBlock` and
+`everyBlockOfAnHonestNodeIsExplained`; `BranchReaderTest.aChainWhoseRulesAreOnlyTheOperatorsWordGivesNoBlockWithoutProofs`.

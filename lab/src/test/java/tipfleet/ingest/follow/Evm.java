@@ -10,6 +10,8 @@ final class Evm {
     /** The start of a contract that does nothing when it is paid. */
     static final String RETURN_IF_PAID = "3415600657005b";
 
+    static final String LOG_A_MEBIBYTE = "621000005fa0";
+
     static final String REVERT = "600080fd";
 
     /** SELFDESTRUCT in its own favour. */

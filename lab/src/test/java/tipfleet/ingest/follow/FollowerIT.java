@@ -200,10 +200,8 @@ class FollowerIT {
     void aLargeStateArrivesInPartsAndNoBalanceIsGivenUntilItIsWhole() throws Exception {
         proxy.script = Anvil.callingItselfGeth(anvil::answer);
         anvil.mine(30, random);
-        ObjectNode dump = anvil.dumpState();
-        Path file = Files.writeString(folder.resolve("state.json"), dump.toString());
-        String eighth = Integer.toString(Math.ceilDiv(dump.get("accounts").size(), 8));
-        Child first = follow("--state", file.toString(), "--start-block", "30", "--accounts-per-block", eighth);
+        Path file = folder.resolve("state.json");
+        Child first = followFromHeadInParts(file, 8);
         anvil.mine(3, random);
         awaitTip();
         first.close();
@@ -230,10 +228,7 @@ class FollowerIT {
     void aForkThatReplacesAPartOfTheStateIsCrossedInOneStep() throws Exception {
         proxy.script = Anvil.callingItselfGeth(anvil::answerBetweenForks);
         anvil.mine(1, random);
-        ObjectNode dump = anvil.dumpState();
-        Path file = Files.writeString(folder.resolve("state.json"), dump.toString());
-        String third = Integer.toString(Math.ceilDiv(dump.get("accounts").size(), 3));
-        Child follower = follow("--state", file.toString(), "--start-block", "1", "--accounts-per-block", third);
+        Child follower = followFromHeadInParts(folder.resolve("state.json"), 3);
         anvil.mine(5, random);
         awaitTip();
 
@@ -377,6 +372,14 @@ class FollowerIT {
 
     private FleetAnswers answers() {
         return new FleetAnswers(fleet.node("replica-0").url(), anvil, random);
+    }
+
+    /** Writes anvil's state to that file, and starts from it. */
+    private Child followFromHeadInParts(Path file, int parts) throws IOException {
+        ObjectNode dump = anvil.dumpState();
+        Files.writeString(file, dump.toString());
+        int each = Math.ceilDiv(dump.get("accounts").size(), parts);
+        return follow("--state=" + file, "--start-block=" + anvil.height(), "--accounts-per-block=" + each);
     }
 
     private Child follow(String... options) throws IOException {

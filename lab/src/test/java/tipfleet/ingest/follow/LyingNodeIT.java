@@ -37,6 +37,7 @@ import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Transaction;
 import tipfleet.protocol.ledger.Transfer;
+import tipfleet.storage.blockfile.EncodedBlock;
 import tipfleet.storage.ethereum.Quantity;
 import tipfleet.testing.KnownIssue;
 import tools.jackson.databind.JsonNode;
@@ -51,6 +52,14 @@ class LyingNodeIT {
     private static final long PUBLIC_CHAIN = 560_048;
 
     private static final long UNKNOWN_CHAIN = 100;
+
+    private static final Address ONE = new Address(0, 0, 0xc1);
+    private static final Address OTHER = new Address(0, 0, 0xc2);
+
+    /** Each pays a wei and runs SELFDESTRUCT: the first in its own favour, and the second with one more wei to leave. */
+    private static final Address SELFISH = new Address(0, 0, 0xc3);
+
+    private static final Address GENEROUS = new Address(0, 0, 0xc4);
 
     /** It signed {@link #AUTHORIZATION}, with the private key 0x0707...07. */
     private static final Address AUTHORITY = Address.parse("0x4a62316623ad457F02cDC5D997deD67a383EC569");
@@ -219,22 +228,18 @@ class LyingNodeIT {
 
     @Test
     void trueSelfDestructsThatCancelOutInABlockAndAnEchoBesideThemAreToldApart() throws Exception {
-        start();
-        Address one = new Address(0, 0, 0xc1);
-        Address other = new Address(0, 0, 0xc2);
-        Address selfish = new Address(0, 0, 0xc3);
-        install(one, Evm.RETURN_IF_PAID + Evm.payOneWei(other) + Evm.selfDestruct(other), 2);
-        install(other, Evm.RETURN_IF_PAID + Evm.payOneWei(one) + Evm.selfDestruct(one), 0);
-        install(selfish, Evm.payOneWei(PAYEE) + Evm.DESTROY_SELF, 9);
+        startWithDestructors();
+        install(ONE, Evm.RETURN_IF_PAID + Evm.payOneWei(OTHER) + Evm.selfDestruct(OTHER), 2);
+        install(OTHER, Evm.RETURN_IF_PAID + Evm.payOneWei(ONE) + Evm.selfDestruct(ONE), 0);
         anvil.mine();
 
-        for (List<Address> called : List.of(List.of(one, other), List.of(one, selfish, other))) {
+        for (List<Address> called : List.of(List.of(ONE, OTHER), List.of(ONE, SELFISH, OTHER))) {
             called.forEach(contract -> anvil.send(Map.of("to", contract.toString())));
             anvil.mine();
 
             assertThat(readHead().transactions())
                     .allSatisfy(transaction ->
-                            assertThat(transaction.transfers()).hasSize(selfish.equals(transaction.to()) ? 1 : 2));
+                            assertThat(transaction.transfers()).hasSize(SELFISH.equals(transaction.to()) ? 1 : 2));
         }
     }
 
@@ -255,19 +260,15 @@ class LyingNodeIT {
 
     @Test
     void anEchoAndATrueSelfDestructOfOtherPayersInOneTransactionNeedNoScript() throws Exception {
-        start();
-        Address selfish = new Address(0, 0, 0xc3);
-        Address generous = new Address(0, 0, 0xc4);
-        install(selfish, Evm.payOneWei(PAYEE) + Evm.DESTROY_SELF, 2);
-        install(generous, Evm.payOneWei(PAYEE) + Evm.selfDestruct(PAYEE), 2);
+        startWithDestructors();
         anvil.mine();
-        anvil.create(Evm.call(selfish) + Evm.call(generous));
+        anvil.create(Evm.call(SELFISH) + Evm.call(GENEROUS));
         anvil.mine();
         refuse(tracer -> tracer.startsWith("{"));
 
         assertThat(readHead().transactions().getFirst().transfers())
                 .map(Transfer::from)
-                .containsExactly(selfish, generous, generous);
+                .containsExactly(SELFISH, GENEROUS, GENEROUS);
     }
 
     @Test
@@ -283,18 +284,26 @@ class LyingNodeIT {
     }
 
     @Test
-    void theScriptForLargeTracesGivesTheSameBlocksAsTheCallTracer() throws Exception {
-        start();
-        Address reverter = new Address(0, 0, 0xbad);
-        Address selfish = new Address(0, 0, 0xc3);
-        Address generous = new Address(0, 0, 0xc4);
-        install(reverter, Evm.pay(PAYEE) + Evm.REVERT, 0);
-        install(selfish, Evm.payOneWei(PAYEE) + Evm.DESTROY_SELF, 9);
-        install(generous, Evm.payOneWei(PAYEE) + Evm.selfDestruct(PAYEE), 2);
+    void aTransactionWithMoreLogsThanTheFleetStoresIsPassed() throws Exception {
+        start("--gas-limit", "100000000");
+        anvil.send(Map.of("data", "0x" + Evm.LOG_A_MEBIBYTE.repeat(8), "gas", Quantity.format(80_000_000)));
         anvil.mine();
-        anvil.send(Map.of("to", generous.toString()));
-        anvil.create(Evm.pay(reverter) + Evm.pay(selfish));
-        anvil.create(Evm.createChild("60008080803461abcd5af150" + Evm.REVERT) + Evm.pay(generous));
+        Block block = readUntilAnswered(new BranchReader(client, chainId, rules, false));
+
+        Throwable refusal = catchThrowable(() -> EncodedBlock.of(block));
+
+        KnownIssue.shows(() -> assertThat(refusal).isNull());
+    }
+
+    @Test
+    void theScriptForLargeTracesGivesTheSameBlocksAsTheCallTracer() throws Exception {
+        startWithDestructors();
+        Address reverter = new Address(0, 0, 0xbad);
+        install(reverter, Evm.pay(PAYEE) + Evm.REVERT, 0);
+        anvil.mine();
+        anvil.send(Map.of("to", GENEROUS.toString()));
+        anvil.create(Evm.pay(reverter) + Evm.pay(SELFISH));
+        anvil.create(Evm.createChild("60008080803461abcd5af150" + Evm.REVERT) + Evm.pay(GENEROUS));
         anvil.create(Evm.createChild(Evm.selfDestruct(PAYEE)) + Evm.createChild(Evm.DESTROY_SELF));
         Random random = new Random(4);
         for (int i = 0; i < 5; i++) {
@@ -494,15 +503,19 @@ class LyingNodeIT {
         client = new NodeClient(proxy.url(), 100);
     }
 
+    private void startWithDestructors() throws IOException {
+        start();
+        install(SELFISH, Evm.payOneWei(PAYEE) + Evm.DESTROY_SELF, 9);
+        install(GENEROUS, Evm.payOneWei(PAYEE) + Evm.selfDestruct(PAYEE), 2);
+    }
+
     /** Two contracts each pay the other a wei, and run SELFDESTRUCT in their own favour. */
     private void mineEchoesThatCancelOut() throws IOException {
         start();
-        Address one = new Address(0, 0, 0xc1);
-        Address other = new Address(0, 0, 0xc2);
-        install(one, Evm.RETURN_IF_PAID + Evm.payOneWei(other) + Evm.DESTROY_SELF, 2);
-        install(other, Evm.RETURN_IF_PAID + Evm.payOneWei(one) + Evm.DESTROY_SELF, 0);
+        install(ONE, Evm.RETURN_IF_PAID + Evm.payOneWei(OTHER) + Evm.DESTROY_SELF, 2);
+        install(OTHER, Evm.RETURN_IF_PAID + Evm.payOneWei(ONE) + Evm.DESTROY_SELF, 0);
         anvil.mine();
-        anvil.create(Evm.call(one) + Evm.call(other));
+        anvil.create(Evm.call(ONE) + Evm.call(OTHER));
         anvil.mine();
     }
 
