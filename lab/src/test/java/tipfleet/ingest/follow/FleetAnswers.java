@@ -106,8 +106,7 @@ record FleetAnswers(URI url, Anvil anvil, Random random) {
      */
     private JsonNode standard(JsonNode answer) {
         for (JsonNode block : answer.findParents("totalDifficulty")) {
-            int size = ReplyFields.parse(anvil.call("debug_getRawBlock", block.get("hash")), "block", Hex::parse).length;
-            block.asObject().put("size", Quantity.format(size)).remove("totalDifficulty");
+            block.asObject().put("size", Quantity.format(size(block))).remove("totalDifficulty");
         }
         for (JsonNode receipt : answer.findParents("cumulativeGasUsed")) {
             receipt.asObject().remove("blockTimestamp");
@@ -116,6 +115,17 @@ record FleetAnswers(URI url, Anvil anvil, Random random) {
             }
         }
         return answer;
+    }
+
+    /** Anvil's blocks have no uncles, and an empty list of withdrawals. */
+    private int size(JsonNode block) {
+        List<byte[]> transactions = new ArrayList<>();
+        for (JsonNode transaction : block.get("transactions")) {
+            JsonNode raw = anvil.call("eth_getRawTransactionByHash", transaction.get("hash"));
+            byte[] sent = Hex.parse(raw.stringValue());
+            transactions.add(ReplyFields.number(transaction, "type") == 0 ? sent : Rlp.bytes(sent));
+        }
+        return Rlp.list(CheckedHeader.of(block).encoded().rlp(), Rlp.list(transactions), Rlp.list(), Rlp.list()).length;
     }
 
     void awaitTip() {

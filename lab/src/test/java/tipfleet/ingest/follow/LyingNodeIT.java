@@ -401,6 +401,21 @@ class LyingNodeIT {
         assertThat(reader.read(Hash.parse(anvil.headHash()))).isEqualTo(readHead());
     }
 
+    @Test
+    void aBlockHasNoEditThatWasMadeAfterIt() throws Exception {
+        start();
+        BranchReader reader = new BranchReader(client, chainId, rules, true);
+        anvil.call("anvil_setBalance", ONE.toString(), "0x9");
+        anvil.send(Map.of("to", PAYEE.toString(), "value", "0x5"));
+        anvil.mine();
+        Block asMined = reader.read(Hash.parse(anvil.headHash()));
+
+        anvil.call("anvil_setBalance", OTHER.toString(), "0x7");
+        assertThat(reader.read(asMined.hash())).isEqualTo(asMined);
+        anvil.call("anvil_setNonce", PAYEE.toString(), "0x7");
+        assertThat(reader.read(asMined.hash())).isEqualTo(asMined);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "100, anvil_setBalance, 0x000000000000000000000000000000000000abcd, that nothing in it names",

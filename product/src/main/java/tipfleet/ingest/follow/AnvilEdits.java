@@ -44,8 +44,9 @@ final class AnvilEdits {
         if (!isEdited(block.parent())) {
             return block;
         }
-        Map<Address, Account> accounts = AnvilState.listed(block.header(), client);
-        absent(accounts, block.hash()).forEach(accounts::remove);
+        // The block's own state may have been edited since, and that edit may yet be reverted.
+        Map<Address, Account> accounts = AnvilState.listed(block.parent(), client);
+        absent(accounts, block.parent()).forEach(accounts::remove);
         block.accounts().forEach(account -> accounts.put(account.address(), account));
         return StartState.withAccounts(block, List.copyOf(accounts.values()));
     }

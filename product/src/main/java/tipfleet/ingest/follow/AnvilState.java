@@ -11,6 +11,7 @@ import java.util.zip.GZIPInputStream;
 import tipfleet.protocol.ledger.Account;
 import tipfleet.protocol.ledger.Address;
 import tipfleet.protocol.ledger.BlockHeader;
+import tipfleet.protocol.ledger.Hash;
 import tipfleet.protocol.ledger.Hex;
 import tipfleet.runtime.os.SetupException;
 
@@ -29,13 +30,13 @@ final class AnvilState {
                     + " used, so the others would read as zero. Follow that node itself");
         }
         // Without those made later, the first block is the same whenever it is read.
-        return listed(block, client).values().stream()
+        return listed(block.hash(), client).values().stream()
                 .filter(account -> !account.equals(Account.unknown(account.address())))
                 .toList();
     }
 
     /** Every account that anvil has now, as that block left it. */
-    static SortedMap<Address, Account> listed(BlockHeader block, NodeClient client) throws InterruptedException {
+    static SortedMap<Address, Account> listed(Hash block, NodeClient client) throws InterruptedException {
         byte[] compressed = ReplyFields.parse(client.call("anvil_dumpState"), "state dump", Hex::parse);
         List<Address> addresses = new ArrayList<>();
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
@@ -45,9 +46,9 @@ final class AnvilState {
         }
         // While it mines the next block, anvil answers from that one. Two reads, a while apart, must agree.
         EthereumNode node = new EthereumNode(client);
-        SortedMap<Address, Account> accounts = node.accounts(addresses, block.hash());
+        SortedMap<Address, Account> accounts = node.accounts(addresses, block);
         Thread.sleep(LONGER_THAN_MINING);
-        if (!accounts.equals(node.accounts(addresses, block.hash()))) {
+        if (!accounts.equals(node.accounts(addresses, block))) {
             throw new NodeException("anvil's state at " + block + " changed while it was being read");
         }
         return accounts;

@@ -120,14 +120,14 @@ final class BranchReader {
 
     /** Once anvil's state at a block has been edited, only the prestate tracer still says what the block left. */
     private Explained explain(ChangedAccounts changes, Map<AccountAt, Account> answers) throws InterruptedException {
-        try {
-            return changes.explain(answers, node);
-        } catch (NodeException e) {
-            if (edits == null || !edits.isEdited(changes.block().summary().hash())) {
-                throw e;
+        if (edits != null && edits.isEdited(changes.block().summary().hash())) {
+            try {
+                return changes.explain(changes.asTraced(answers), node);
+            } catch (NodeException tracerLeftOneOut) {
+                return changes.explain(answers, node);
             }
-            return changes.explain(changes.asTraced(answers), node);
         }
+        return changes.explain(answers, node);
     }
 
     private List<CheckedBlock> checked(List<Hash> hashes, List<NodeException> failedChecks)
