@@ -10,6 +10,7 @@ answer outranked the trace. An edited block is now read from the trace first.
 
 **Cost.** Two more calls for each block on anvil.
 
-**What remains.** The fleet's first block has the state as the follower finds it, so an edit that is in force then stays if it is later reverted. Anvil's genesis has no true root to tell by.
+**What remains.** The fleet's first block has the state as the follower finds it, so an edit that is in force then stays if it is later reverted. Anvil's genesis has no true root to tell by,
+and a later block cannot undo the edit, since anvil then no longer lists the account.
 
-**Test.** `LyingNodeIT.aBlockHasNoEditThatWasMadeAfterIt`.
+**Tests.** `LyingNodeIT.aBlockHasNoEditThatWasMadeAfterIt`. `anEditThatIsInForceWhenTheFirstBlockIsReadEndsWithItsRevert` is expected to fail.

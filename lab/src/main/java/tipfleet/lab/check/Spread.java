@@ -48,7 +48,8 @@ final class Spread {
     }
 
     boolean hasWholeLog(String replica) {
-        return logs.containsKey(replica) && conditions.livesWithWrongClock(replica).isEmpty();
+        return logs.containsKey(replica)
+                && conditions.livesWithWrongClock(replica).isEmpty();
     }
 
     Held of(Published block) {

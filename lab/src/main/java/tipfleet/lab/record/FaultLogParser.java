@@ -134,7 +134,8 @@ public final class FaultLogParser {
                 throw new IllegalArgumentException("no 'node' line gives the URL or host of " + node);
             }
         }
-        faults.add(new Fault(kind, nodes.stream().distinct().toList(), micros, delayMicros, new HashMap<>(), new HashMap<>()));
+        faults.add(new Fault(
+                kind, nodes.stream().distinct().toList(), micros, delayMicros, new HashMap<>(), new HashMap<>()));
     }
 
     private void heal(String node, long micros) {

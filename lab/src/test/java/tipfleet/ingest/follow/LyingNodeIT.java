@@ -112,10 +112,10 @@ class LyingNodeIT {
         for (var reply : new LinkedHashMap<>(replies).entrySet()) {
             for (JsonNode lie : lies(reply.getValue())) {
                 AtomicBoolean told = new AtomicBoolean();
-                proxy.script = (method, params) -> reply.getKey().equals(List.of(method, params))
-                                && !told.getAndSet(true)
-                        ? lie
-                        : honest.apply(method, params);
+                proxy.script =
+                        (method, params) -> reply.getKey().equals(List.of(method, params)) && !told.getAndSet(true)
+                                ? lie
+                                : honest.apply(method, params);
                 try {
                     Block block = read(truth.hash());
                     assertThat(block.transactions()).as("%s", lie).isEqualTo(truth.transactions());
@@ -414,6 +414,25 @@ class LyingNodeIT {
         assertThat(reader.read(asMined.hash())).isEqualTo(asMined);
         anvil.call("anvil_setNonce", PAYEE.toString(), "0x7");
         assertThat(reader.read(asMined.hash())).isEqualTo(asMined);
+    }
+
+    @Test
+    void anEditThatIsInForceWhenTheFirstBlockIsReadEndsWithItsRevert() throws Exception {
+        start();
+        JsonNode snapshot = anvil.call("evm_snapshot");
+        anvil.call("anvil_setBalance", ONE.toString(), "0x9");
+        List<Account> published = new ArrayList<>(AnvilState.at(new EthereumNode(client).header(0), client));
+        anvil.call("evm_revert", snapshot);
+        anvil.mine();
+
+        published.addAll(new BranchReader(client, chainId, rules, true)
+                .read(Hash.parse(anvil.headHash()))
+                .accounts());
+
+        Account served = published.stream()
+                .filter(account -> account.address().equals(ONE))
+                .reduce(Account.unknown(ONE), (_, later) -> later);
+        KnownIssue.shows(() -> assertThat(served).isEqualTo(Account.unknown(ONE)));
     }
 
     @ParameterizedTest

@@ -86,8 +86,10 @@ class HeldBlocksTest {
     @Test
     void aShortDelayIsNoLossOfTheQuorumAndNoOutageOfTheArchive() throws IOException {
         for (String nodes : List.of("coordinator-0 coordinator-1", "coordinator-0 archive")) {
-            assertThat(heldUntil(25, delayed(nodes, "").withLogs(QUICK)).anyBroken()).isFalse();
-            assertThat(heldUntil(25, delayed(nodes, " ms=900").withLogs(QUICK)).anyBroken()).isFalse();
+            assertThat(heldUntil(25, delayed(nodes, "").withLogs(QUICK)).anyBroken())
+                    .isFalse();
+            assertThat(heldUntil(25, delayed(nodes, " ms=900").withLogs(QUICK)).anyBroken())
+                    .isFalse();
             assertBroken(heldUntil(25, delayed(nodes, " ms=50").withLogs(QUICK)), "the tip was held for 5.00 s");
         }
     }

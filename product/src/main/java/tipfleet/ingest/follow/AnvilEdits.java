@@ -60,8 +60,9 @@ final class AnvilEdits {
                 .filter(account -> account.equals(Account.unknown(account.address())))
                 .map(Account::address)
                 .toList();
-        Iterator<JsonNode> proofs = client.batch(
-                        empty.stream().map(address -> EthereumNode.proof(address, block)).toList())
+        Iterator<JsonNode> proofs = client.batch(empty.stream()
+                        .map(address -> EthereumNode.proof(address, block))
+                        .toList())
                 .iterator();
         List<Address> absent = new ArrayList<>();
         for (Address address : empty) {

@@ -50,7 +50,8 @@ final class BranchReader {
     BranchReader(NodeClient client, long chainId, ChainRules rules, boolean anvil) {
         boolean unknown = ChainRules.of(chainId).isEmpty();
         this.edits = anvil ? new AnvilEdits(client) : null;
-        this.proofs = !anvil && (unknown || ChainRules.isForDevelopment(chainId)) ? new StateProofs(client, unknown) : null;
+        this.proofs =
+                !anvil && (unknown || ChainRules.isForDevelopment(chainId)) ? new StateProofs(client, unknown) : null;
         this.client = client;
         this.node = new EthereumNode(client);
         this.tracers = new Tracers(client);

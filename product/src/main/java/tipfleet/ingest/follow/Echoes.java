@@ -20,7 +20,8 @@ final class Echoes {
 
     /** Whether some payer has a part in two doubtful payments. They may then cancel out, and no balance tells. */
     static boolean mayHideEachOther(CallTrace trace, CheckedHeader header) {
-        List<Payment> doubtful = trace.doubtful().stream().map(trace.payments()::get).toList();
+        List<Payment> doubtful =
+                trace.doubtful().stream().map(trace.payments()::get).toList();
         Set<Address> payers = new HashSet<>();
         doubtful.forEach(payment -> payers.add(payment.from()));
         return header.keepsOldContracts()
@@ -32,13 +33,14 @@ final class Echoes {
         if (!header.keepsOldContracts() || trace.doubtful().isEmpty()) {
             return trace.without(List.of());
         }
-        Map<Address, BigInteger> replayed =
-                BalanceReplay.run(header, transaction, trace, account -> diff.of(account).balanceBefore());
+        Map<Address, BigInteger> replayed = BalanceReplay.run(
+                header, transaction, trace, account -> diff.of(account).balanceBefore());
         return trace.without(trace.doubtful().stream()
                 .filter(place -> {
                     Payment payment = trace.payments().get(place);
-                    BigInteger kept =
-                            diff.of(payment.from()).balanceAfter().subtract(replayed.getOrDefault(payment.from(), ZERO));
+                    BigInteger kept = diff.of(payment.from())
+                            .balanceAfter()
+                            .subtract(replayed.getOrDefault(payment.from(), ZERO));
                     return kept.compareTo(payment.value()) >= 0;
                 })
                 .toList());

@@ -53,9 +53,11 @@ final class Rlp {
             return new byte[] {(byte) first};
         }
         int length = first - (first < LIST ? STRING : LIST);
-        return take(in, length <= LONGEST_SHORT_FORM
-                ? length
-                : new BigInteger(1, take(in, length - LONGEST_SHORT_FORM)).intValueExact());
+        return take(
+                in,
+                length <= LONGEST_SHORT_FORM
+                        ? length
+                        : new BigInteger(1, take(in, length - LONGEST_SHORT_FORM)).intValueExact());
     }
 
     private static byte[] take(ByteBuffer in, int count) {

@@ -57,13 +57,15 @@ final class StateProofs {
                 addresses,
                 nodes);
         if (!outcome.unexplained().isEmpty()) {
-            throw new NodeException(("by its state root, block %s changed an account that nothing in it names, whose hashed"
-                            + " address begins with 0x%s. The chain has other rules, or the node's traces are wrong")
-                    .formatted(block, outcome.unexplained().getFirst()));
+            throw new NodeException(
+                    ("by its state root, block %s changed an account that nothing in it names, whose hashed"
+                                    + " address begins with 0x%s. The chain has other rules, or the node's traces are wrong")
+                            .formatted(block, outcome.unexplained().getFirst()));
         }
         outcome.changed().removeAll(new HashSet<>(published));
         if (!outcome.changed().isEmpty()) {
-            throw new NodeException("by its state root, block " + block + " left " + outcome.changed().getFirst()
+            throw new NodeException("by its state root, block " + block + " left "
+                    + outcome.changed().getFirst()
                     + ", which its transactions and the node's other answers do not give");
         }
         if (!outcome.complete()) {
@@ -87,8 +89,10 @@ final class StateProofs {
             throw e;
         } catch (NodeException e) {
             if (required) {
-                throw new NodeException("on a chain whose rules are not known, the node must give eth_getProof for " + block
-                + " and its parent, or a credit could be missed: " + e.getMessage(), e);
+                throw new NodeException(
+                        "on a chain whose rules are not known, the node must give eth_getProof for " + block
+                                + " and its parent, or a credit could be missed: " + e.getMessage(),
+                        e);
             }
             return List.of();
         }

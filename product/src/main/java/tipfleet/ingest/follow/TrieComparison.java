@@ -91,7 +91,9 @@ final class TrieComparison {
     private List<Hash> children(Hash node) {
         List<byte[]> items = items(node);
         if (items.size() > 2) {
-            return items.stream().map(child -> child.length == 0 ? EMPTY : Hash.of(child)).toList();
+            return items.stream()
+                    .map(child -> child.length == 0 ? EMPTY : Hash.of(child))
+                    .toList();
         }
         List<Hash> children = new ArrayList<>(Collections.nCopies(CHILDREN, EMPTY));
         if (!items.isEmpty()) {

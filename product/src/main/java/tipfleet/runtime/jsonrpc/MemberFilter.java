@@ -34,7 +34,9 @@ final class MemberFilter implements Sink {
                         .maxStringLength(maxBytes)
                         .maxNestingDepth(maxNesting)
                         .build())
-                .streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(maxNesting).build())
+                .streamWriteConstraints(StreamWriteConstraints.builder()
+                        .maxNestingDepth(maxNesting)
+                        .build())
                 .build();
         parser = json.createNonBlockingByteBufferParser(ObjectReadContext.empty());
         TokenFilter others = new TokenFilter() {
@@ -44,7 +46,10 @@ final class MemberFilter implements Sink {
             }
         };
         copy = new FilteringGeneratorDelegate(
-                json.createGenerator(ObjectWriteContext.empty(), kept), others, TokenFilter.Inclusion.INCLUDE_NON_NULL, true);
+                json.createGenerator(ObjectWriteContext.empty(), kept),
+                others,
+                TokenFilter.Inclusion.INCLUDE_NON_NULL,
+                true);
     }
 
     @Override

@@ -136,7 +136,8 @@ public final class RpcEndpoint implements AutoCloseable {
     }
 
     /** Every redirect is followed with a POST, since a GET would lose the calls. */
-    private Answer post(byte[] body, Duration timeout, @Nullable MemberFilter filter) throws IOException, InterruptedException {
+    private Answer post(byte[] body, Duration timeout, @Nullable MemberFilter filter)
+            throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         URI target = url;
         for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
@@ -163,7 +164,8 @@ public final class RpcEndpoint implements AutoCloseable {
         return to;
     }
 
-    private Answer postOnce(URI target, byte[] body, long deadlineNanos, @Nullable MemberFilter filter) throws IOException, InterruptedException {
+    private Answer postOnce(URI target, byte[] body, long deadlineNanos, @Nullable MemberFilter filter)
+            throws IOException, InterruptedException {
         HttpRequest head = HttpConnections.head(HttpMethod.POST, target);
         head.headers()
                 .set("Content-Type", "application/json")
@@ -182,9 +184,7 @@ public final class RpcEndpoint implements AutoCloseable {
                 return connections.exchangeOnce(server(target), head, body, left);
             }
             Answer answer = connections.exchange(server(target), head, new Body.Bytes(body), filter, left);
-            return answer.body().length > 0
-                    ? answer
-                    : new Answer(answer.status(), answer.headers(), filter.kept());
+            return answer.body().length > 0 ? answer : new Answer(answer.status(), answer.headers(), filter.kept());
         } catch (IOException e) {
             if (e.getCause() instanceof ExecutionException failed
                     && failed.getCause() instanceof AnswerTooLargeException tooLarge) {

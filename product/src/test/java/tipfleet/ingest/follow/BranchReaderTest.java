@@ -265,7 +265,9 @@ class BranchReaderTest {
         Hash hash = seal();
         receipt.put("status", "0x1");
 
-        assertThat(new BranchReader(client, 1, ChainRules.ETHEREUM, false).read(hash).transactions())
+        assertThat(new BranchReader(client, 1, ChainRules.ETHEREUM, false)
+                        .read(hash)
+                        .transactions())
                 .hasSize(1);
     }
 
