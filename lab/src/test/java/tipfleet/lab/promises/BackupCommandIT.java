@@ -20,10 +20,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tipfleet.runtime.net.Codec;
+import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.blockfile.ChunkDigests;
 import tipfleet.storage.history.ArchivedCatalogs;
+import tipfleet.storage.run.Catalog;
+import tipfleet.storage.run.RunKind;
+import tipfleet.storage.run.SizedRun;
+import tipfleet.storage.run.SortedRun;
 import tools.jackson.databind.JsonNode;
 
 /** {@code etc/backup-archive}, from a stopped fleet's archive onto a copy that is 21 heights older. */
@@ -123,6 +129,20 @@ class BackupCommandIT {
         assertThat(new ArchivedCatalogs(Archives.inFolder(copy)).read())
                 .isEqualTo(new ArchivedCatalogs(Archives.inFolder(live)).read());
         assertRestoresToTheLastTip();
+    }
+
+    @Test
+    void aCatalogThatAnUnfinishedBackupOfAnotherHistoryLeftIsNotUsed() throws Exception {
+        Catalog sound = new ArchivedCatalogs(Archives.inFolder(live)).read();
+        SortedRun wide = new SortedRun(RunKind.TRANSACTIONS, sound.firstHeight(), sound.topHeight(), 1, 0);
+        Catalog lost = sound.with(List.of(new SizedRun(wide, 1, 1)));
+        Files.write(
+                copy.resolve("catalogs/1/%016x-lost".formatted(~lost.settledCount())),
+                ChecksummedFrames.frame(new Codec<>(Catalog.class).encode(lost)));
+
+        assertEnds(0, backUp(live, copy));
+
+        assertThat(new ArchivedCatalogs(Archives.inFolder(copy)).read()).isEqualTo(sound);
     }
 
     @Test

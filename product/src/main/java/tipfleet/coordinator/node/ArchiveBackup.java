@@ -73,16 +73,19 @@ public final class ArchiveBackup {
         if (!copy.mark(fleet, TIMEOUT).equals(fleet)) {
             throw refusal("belongs to another fleet");
         }
-        // The copy may have a merged run that the source has lost.
-        Catalog copied = new ArchivedCatalogs(copy).readSound();
-        if (copied.settledCount() > record.chain().settledCount()) {
+        ArchivedCatalogs copies = new ArchivedCatalogs(copy);
+        if (copies.readSound().settledCount() > record.chain().settledCount()) {
             throw refusal("has later history than the source");
         }
+        // The copy may have a merged run that the source has lost. But a catalog beyond the copy's own record is of an
+        // unfinished backup, and nothing says of which history.
+        Catalog copied = copies.readSound(earlier.settledCount());
 
         HistoryCopy history = new HistoryCopy(source, copy, record.chain(), catalog.join(copied), scratch);
         long losses = history.copy(LogPage.firstRemembered(earlier), patience);
         history.copyAll(ArchiveKeys.CLAIMS);
         history.copyAll(ArchiveKeys.MOVES);
+        copies.deleteBeyond(earlier.settledCount());
         history.commit();
         copy.put(record.key(), record.content().array(), TIMEOUT);
 

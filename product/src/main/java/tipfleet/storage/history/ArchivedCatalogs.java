@@ -79,8 +79,9 @@ public final class ArchivedCatalogs {
         return newest;
     }
 
+    /** Passes over a catalog that is beyond this replica's chain, which may turn out to be of a lost history. */
     synchronized void learn(Catalog catalog) {
-        newest = newest.join(catalog);
+        newest = standing.hasSettled(catalog.settledCount()) ? newest.join(catalog) : newest;
     }
 
     /** Looks for a newer catalog, unless that was tried within the last {@code maxAgeNanos}. */
@@ -155,8 +156,23 @@ public final class ArchivedCatalogs {
 
     /** All that the catalogs say which can be read. It is for a backup's copy, where the rest are about to be replaced. */
     public Catalog readSound() throws IOException {
-        return join(
-                read(archive.listAll(PREFIX, TIMEOUT), Map.of(), () -> TIMEOUT).values());
+        return readSound(Long.MAX_VALUE);
+    }
+
+    /** The same, of the catalogs that account for so many entries at most. */
+    public Catalog readSound(long settledCount) throws IOException {
+        return join(read(archive.listAll(PREFIX, TIMEOUT), Map.of(), () -> TIMEOUT).values().stream()
+                .filter(each -> each.settledCount() <= settledCount)
+                .toList());
+    }
+
+    /** Deletes the catalogs that account for more entries than that. */
+    public void deleteBeyond(long settledCount) throws IOException {
+        for (Listed later : list()) {
+            if (later.settledCount() > settledCount) {
+                archive.delete(later.key(), TIMEOUT);
+            }
+        }
     }
 
     /** For a backup's copy, which has no earlier catalog to fall back on if this one is damaged. */

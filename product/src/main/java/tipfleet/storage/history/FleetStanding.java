@@ -17,10 +17,10 @@ public final class FleetStanding {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** A store that is told of no chain is the whole fleet, as in a benchmark. */
-    private record Heard(int generation, boolean hasLineage, BooleanSupplier leased) {}
+    private record Heard(int generation, long settledCount, boolean hasLineage, BooleanSupplier leased) {}
 
     private final ObjectStore archive;
-    private volatile Heard heard = new Heard(Integer.MAX_VALUE, true, () -> true);
+    private volatile Heard heard = new Heard(Integer.MAX_VALUE, Long.MAX_VALUE, true, () -> true);
 
     FleetStanding(ObjectStore archive) {
         this.archive = archive;
@@ -28,7 +28,11 @@ public final class FleetStanding {
 
     /** Takes the newest chain with which the store agrees, and the means to ask whether a leader's lease is in force. */
     public void follow(Chain chain, BooleanSupplier leased) {
-        heard = new Heard(Terms.generation(chain.version()), !chain.lineage().isEmpty(), leased);
+        heard = new Heard(
+                Terms.generation(chain.version()),
+                chain.settledCount(),
+                !chain.lineage().isEmpty(),
+                leased);
     }
 
     /**
@@ -37,6 +41,11 @@ public final class FleetStanding {
      */
     boolean namesContent() {
         return heard.hasLineage();
+    }
+
+    /** Whether the chain has so many entries. Nothing would tell this replica if a restore took later ones back. */
+    boolean hasSettled(long count) {
+        return count <= heard.settledCount();
     }
 
     /** The lease covers a restore that has written no record yet, and the record covers old coordinators that run on. */

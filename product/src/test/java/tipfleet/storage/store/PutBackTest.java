@@ -52,9 +52,7 @@ class PutBackTest {
         fleet = new StoreFleet(folder, 3, 2, ROOMY);
         fleet.grow(14);
         fleet.rest();
-        for (String key : fleet.bucket.keys()) {
-            backup.put(key, fleet.bucket.get(key, Archives.TIMEOUT).orElseThrow());
-        }
+        backUp();
         fleet.grow(20);
         fleet.rest();
     }
@@ -209,7 +207,7 @@ class PutBackTest {
         fleet.stop("replica-1");
         putBack();
         Catalog restored = new ArchivedCatalogs(fleet.archive).read();
-        Chain own = Chain.EMPTY.inGeneration(5);
+        Chain own = chainOf(5, fleet.log.size());
 
         fleet.stores.get(ID).upkeep().follow(own, () -> false);
         fleet.rest();
@@ -226,10 +224,29 @@ class PutBackTest {
     }
 
     @Test
+    void aReplicaThatWasCutOffBeforeTheBackupTakesNoCatalogOfTheLostHistory() throws IOException {
+        BlockStore lagging = fleet.stores.remove("replica-1");
+        try (lagging) {
+            lagging.upkeep().follow(chainOf(1, fleet.log.size()), () -> false);
+            backUp();
+            fleet.grow(6);
+            fleet.rest();
+            Stores.work(lagging);
+            putBack();
+            fleet.stop(ID);
+            fleet.rest();
+
+            Stores.work(lagging);
+
+            assertThat(lagging.archiveTrouble()).isNull();
+        }
+    }
+
+    @Test
     void blocksThatTheArchiveLosesInTheMiddleOfASealingAreUploadedAgain() throws IOException {
         fleet.stop("replica-1");
         AtomicBoolean leased = new AtomicBoolean();
-        fleet.stores.get(ID).upkeep().follow(Chain.EMPTY.inGeneration(1), leased::get);
+        fleet.stores.get(ID).upkeep().follow(chainOf(1, Integer.MAX_VALUE), leased::get);
         long sealed = fleet.stores.get(ID).usage().sealedHeight();
         List<String> before = fleet.bucket.keys();
         fleet.grow(3);
@@ -289,6 +306,17 @@ class PutBackTest {
     private void evictAllThatMayGo(BlockStore store) {
         BlockInfo huge = new BlockInfo(fleet.log.getLast().block().header(), ROOMY, Stores.ORIGIN);
         assertThatThrownBy(() -> store.stagingPath(huge)).isInstanceOf(DiskFullException.class);
+    }
+
+    private static Chain chainOf(int generation, long settledCount) {
+        return new Chain(0, null, List.of(), List.of(), null, 0, settledCount, List.of()).inGeneration(generation);
+    }
+
+    private void backUp() throws IOException {
+        backup.clear();
+        for (String key : fleet.bucket.keys()) {
+            backup.put(key, fleet.bucket.get(key, Archives.TIMEOUT).orElseThrow());
+        }
     }
 
     private void putBack() throws IOException {
