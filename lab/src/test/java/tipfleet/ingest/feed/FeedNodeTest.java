@@ -59,6 +59,7 @@ import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
 import tipfleet.runtime.os.Resources;
+import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.blockfile.EncodedBlock;
@@ -80,6 +81,7 @@ class FeedNodeTest {
     private final Block first = blocks.block(100, new Hash(9, 9, 9, 9), 5);
     private final FakeCoordinator coordinator = new FakeCoordinator(network);
     private final FakeObjectStore bucket = new FakeObjectStore();
+    private final Archive archive = Archives.over(bucket);
     private FeedNode feed;
     private Path data;
     private URI url;
@@ -486,7 +488,7 @@ class FeedNodeTest {
                 new Block(head.height() + 1, served.get(1).hash(), head.hash(), 0, List.of(), List.of(), Bytes.EMPTY);
         await().atMost(EVENTUALLY).until(() -> archivedBlocks() == 80);
 
-        new LogPages(Archives.over(bucket)).write(coordinator.settled());
+        new LogPages(archive).write(coordinator.settled());
 
         coordinator.replicaKnowsHistory = false;
         assertRefused(() -> client.publish(reused), 409, "conflicting_block");
@@ -522,8 +524,21 @@ class FeedNodeTest {
     @Test
     void aNewBlockIsTakenThoughTheArchiveIsAwayAndNoReplicaHasAllOfHistory() throws Exception {
         Block next = blocks.child(serve(80).getLast(), 1);
+        new LogPages(archive).write(coordinator.settled());
+        await().atMost(EVENTUALLY).until(() -> Files.size(data.resolve("hashes")) > 0);
         bucket.setAway(true);
         coordinator.replicaKnowsHistory = false;
+
+        assertThat(client.publish(next).status()).isEqualTo(Receipt.Status.ACCEPTED);
+    }
+
+    @Test
+    void aFeedThatLosesItsDiskWhileTheArchiveIsAwayTakesANewBlockThatNoReplicaVouchesFor() throws Exception {
+        Block next = blocks.child(serve(80).getLast(), 1);
+        bucket.setAway(true);
+        coordinator.replicaKnowsHistory = false;
+        feed.close();
+        startFeed("wiped");
 
         Throwable refusal = catchThrowable(() -> client.publish(next));
 
@@ -798,7 +813,7 @@ class FeedNodeTest {
         feed = FeedNode.start(
                 new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES, 0),
                 network,
-                Archives.over(bucket));
+                archive);
         url = api.uri(network.advertised(port), "");
         client = new FeedClient(api, url, Duration.ZERO);
         await("the feed has the chain")

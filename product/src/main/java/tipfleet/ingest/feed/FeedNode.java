@@ -77,14 +77,16 @@ public final class FeedNode implements AutoCloseable {
         resources.add(CoordinatorLinks.ofFeed(
                 network, links, settings.coordinators(), registrar::opened, registrar::received, registrar::closed));
 
-        OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, registrar::replicas));
+        SettledHashes hashes = new SettledHashes(data.resolve("hashes"), archive);
+        resources.add(new HashIndexer(registrar, hashes));
+        OldBlocks oldBlocks = resources.add(new OldBlocks(network.apiClient(), archive, hashes, registrar::replicas));
         PostReader reader = new PostReader(registrar, oldBlocks, spool, relay);
         Intake intake = new Intake(registrar, oldBlocks, spool, relay);
         SpoolArchiver archiver =
                 resources.add(new SpoolArchiver(spool, new ArchivedBlocks(archive), oldBlocks, registrar::current));
         Runnable heartbeat = () -> registrar.heartbeat(new NodeReport(Release.VERSION, 0, 0, archiver.backlog(), 0));
         links.scheduleAtFixedRate(Lifecycle.orCrash(heartbeat), 0, Timing.RENEWAL_INTERVAL, TimeUnit.NANOSECONDS);
-        describe(data, registrar, spool, archiver);
+        describe(data, registrar, spool, archiver, hashes);
 
         ApiServer api = resources.add(ApiServer.bind(network, settings.port()));
         api.route(
@@ -126,13 +128,18 @@ public final class FeedNode implements AutoCloseable {
         return loop;
     }
 
-    private void describe(DataDirectory data, Registrar registrar, Spool spool, SpoolArchiver archiver) {
+    private void describe(DataDirectory data, Registrar registrar, Spool spool, SpoolArchiver archiver, SettledHashes hashes) {
         Metrics.diskFree(metrics, data);
         Metrics.gauge(
                 metrics,
                 "tipfleet_feed_unarchived_blocks",
                 "Served blocks that the feed keeps until the archive has them.",
                 archiver::backlog);
+        Metrics.gauge(
+                metrics,
+                "tipfleet_feed_unindexed_blocks",
+                "Old blocks whose hashes the feed's index lacks. Unless this is 0, it cannot call a hash new by itself.",
+                () -> hashes.lacking(registrar.lastKnown()));
         Metrics.gauge(metrics, "tipfleet_feed_files", "Block files on the feed's disk.", spool::size);
         Metrics.gauge(
                 metrics,

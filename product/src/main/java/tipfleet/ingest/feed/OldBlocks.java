@@ -27,8 +27,8 @@ import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.history.ArchivedLog;
 
 /**
- * Looks in the part of the settled log that the coordinator has forgotten, so that the feed needs no index. The replicas
- * and the archive each have that log, and each says "not found" only if it has all of that part. Whether the archive has
+ * Looks in the part of the settled log that the coordinator has forgotten. The replicas and the archive each have that log,
+ * and {@link SettledHashes} has its fingerprints. Each says "not found" only if it has all of that part. Whether the archive has
  * a block's file proves nothing: after an outage or an upgrade it lacks many.
  */
 final class OldBlocks implements AutoCloseable {
@@ -37,7 +37,7 @@ final class OldBlocks implements AutoCloseable {
     /** Half of the time that a publisher gives a post. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** The archive needs a few reads for each run, so it is asked only if no replica has answered by then. */
+    /** The fingerprints must all be read, and the archive needs a few reads for each run. So a replica gets this long first. */
     private static final Duration REPLICAS_FIRST = Duration.ofMillis(100);
 
     /** An entry of the settled log. An abandoned block was served once, and is not on the final chain. */
@@ -77,12 +77,14 @@ final class OldBlocks implements AutoCloseable {
 
     private final ApiClient api;
     private final ObjectStore archive;
+    private final SettledHashes hashes;
     private final Supplier<List<Peer>> replicas;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    OldBlocks(ApiClient api, ObjectStore archive, Supplier<List<Peer>> replicas) {
+    OldBlocks(ApiClient api, ObjectStore archive, SettledHashes hashes, Supplier<List<Peer>> replicas) {
         this.api = api;
         this.archive = archive;
+        this.hashes = hashes;
         this.replicas = replicas;
     }
 
@@ -97,7 +99,7 @@ final class OldBlocks implements AutoCloseable {
             // Cancelling the slower questions would close their connections, and each would need a new TLS handshake.
             questions.add(threads.submit(() -> ask(replica, "/v1/stored/" + block + "?settled=" + forgotten))::get);
         }
-        questions.add(() -> askArchive(block, chain));
+        questions.add(() -> askIndexAndArchive(block, chain));
         return new LookUp(
                 chain.settledCount(),
                 threads.submit(() -> threads.invokeAny(questions, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)));
@@ -120,8 +122,11 @@ final class OldBlocks implements AutoCloseable {
         }
     }
 
-    private Optional<Stored> askArchive(Hash hash, Chain chain) throws IOException, InterruptedException {
+    private Optional<Stored> askIndexAndArchive(Hash hash, Chain chain) throws IOException, InterruptedException {
         Thread.sleep(REPLICAS_FIRST);
+        if (hashes.rulesOut(hash, chain)) {
+            return Optional.empty();
+        }
         return Optional.ofNullable(new ArchivedLog(archive, chain).find(hash))
                 .map(entry -> new Stored(
                         entry.block().header(),
