@@ -68,7 +68,7 @@ final class PublishCommand implements Callable<Integer> {
                 InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file);
                 StreamPublisher publisher =
                         new StreamPublisher(new FeedClient(api, feed.urls(), patience), stageOnly, this::print)) {
-            publishAll(new BlockPipe(in), publisher);
+            publishAll(new BlockPipe(in, System::nanoTime), publisher);
             return awaitTip && print(publisher.awaitTip()) != Receipt.Status.TIP ? 1 : 0;
         }
     }
@@ -82,7 +82,7 @@ final class PublishCommand implements Callable<Integer> {
             for (int blocks = 0; ; ) {
                 switch (inputs.poll(pauseNanos, TimeUnit.NANOSECONDS)) {
                     case null -> {
-                        if (in.isDry(System.nanoTime()) && end.isReached(System.nanoTime())) {
+                        if (in.readUpTo().stream().anyMatch(end::isReached)) {
                             publisher.finishBranch();
                         }
                     }

@@ -93,7 +93,7 @@ final class SettledHashes {
     void extend(Chain chain) throws IOException {
         ArchivedLog log = new ArchivedLog(archive, chain);
         Proof known = proof;
-        long pages = known == null || damaged || !FolderProof.continues(chain, known.chain())
+        long pages = known == null || damaged || !continues(chain, known.chain())
                 ? prove(chain, log)
                 : known.pages();
         proof = new Proof(chain, pages);
@@ -114,8 +114,13 @@ final class SettledHashes {
     }
 
     private static long lacking(Proof known, Chain chain) {
-        boolean sameLog = FolderProof.continues(chain, known.chain()) || FolderProof.continues(known.chain(), chain);
+        boolean sameLog = continues(chain, known.chain()) || continues(known.chain(), chain);
         return Math.max(0, LogPage.firstRemembered(chain) - (sameLog ? known.pages() * LogPage.ENTRIES : 0));
+    }
+
+    /** Two histories may have one generation number, so the chains must also show an entry in common. */
+    private static boolean continues(Chain next, Chain last) {
+        return FolderProof.continues(next, last) && LogPage.firstRemembered(next) < Math.max(1, last.settledCount());
     }
 
     /** Cuts the file to the pages that are sound and of this chain's log, and returns their number. */
@@ -144,7 +149,7 @@ final class SettledHashes {
         return Math.min(GenerationStart.sharedEntries(then, chain).orElse(0), chain.settledCount());
     }
 
-    /** Release 0.5.0 could give two generations one number, so the lineage alone is not enough. */
+    /** For the same reason, the lineage alone is not enough. */
     private static boolean endsAsInLog(ByteBuffer lastPage, long pages, ArchivedLog log) throws IOException {
         Settled last = log.from(pages * LogPage.ENTRIES - 1).getFirst();
         return lastPage.getLong(PAYLOAD_BYTES - Long.BYTES)

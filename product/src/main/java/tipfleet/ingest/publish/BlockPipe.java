@@ -4,6 +4,8 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tipfleet.storage.blockjson.BlockJson;
 
@@ -13,18 +15,29 @@ public final class BlockPipe {
     public static final Duration DRY = Duration.ofMillis(20);
 
     private final InputStream watched;
+    private final LongSupplier clock;
     private volatile @Nullable Long waitingSinceNanos;
     private volatile boolean withinBlock;
+    private volatile OptionalLong flushedNanos = OptionalLong.empty();
 
-    public BlockPipe(InputStream in) {
+    /** Of the waits within the present block. */
+    private long waitedNanos;
+
+    private long longestWaitNanos;
+    private long longestWaitEndNanos;
+
+    public BlockPipe(InputStream in, LongSupplier clock) {
+        this.clock = clock;
         watched = new FilterInputStream(in) {
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
-                waitingSinceNanos = System.nanoTime();
+                long startNanos = clock.getAsLong();
+                waitingSinceNanos = startNanos;
                 try {
                     return super.read(buffer, offset, length);
                 } finally {
                     waitingSinceNanos = null;
+                    waited(startNanos, clock.getAsLong());
                 }
             }
         };
@@ -35,19 +48,42 @@ public final class BlockPipe {
             @Override
             public void begins() {
                 withinBlock = true;
+                waitedNanos = 0;
+                longestWaitNanos = 0;
             }
 
             @Override
             public void accept(BlockJson.Exported block) throws IOException, InterruptedException {
+                // A slow pipe makes many short waits, and an idle producer one long one.
+                if (longestWaitNanos >= DRY.toNanos() && longestWaitNanos > waitedNanos / 4 * 3) {
+                    flushedNanos = OptionalLong.of(longestWaitEndNanos);
+                }
                 consumer.accept(block);
                 withinBlock = false;
             }
         });
     }
 
-    /** A block that has begun is on its way, however slowly, unless its producer has stopped for a whole pause. */
-    public boolean isDry(long nowNanos) {
+    /**
+     * The time before which every block that the producer had has been read; empty while more input is on its way.
+     *
+     * <p>A block that has begun is on its way, however slowly, unless its producer has stopped for a whole pause. But a buffer, such as
+     * that of {@code grep}, always holds back the end of a block until the next one pushes it out. There the time is that of the last push.
+     */
+    public OptionalLong readUpTo() {
         Long since = waitingSinceNanos;
-        return since != null && nowNanos - since >= (withinBlock ? BranchEnd.PAUSE : DRY).toNanos();
+        long nowNanos = clock.getAsLong();
+        if (since == null || nowNanos - since < DRY.toNanos()) {
+            return OptionalLong.empty();
+        }
+        return withinBlock && nowNanos - since < BranchEnd.PAUSE.toNanos() ? flushedNanos : OptionalLong.of(nowNanos);
+    }
+
+    private void waited(long startNanos, long endNanos) {
+        waitedNanos += endNanos - startNanos;
+        if (endNanos - startNanos > longestWaitNanos) {
+            longestWaitNanos = endNanos - startNanos;
+            longestWaitEndNanos = endNanos;
+        }
     }
 }

@@ -23,7 +23,7 @@ public final class BranchEnd {
         outgrown = outgrownHead;
     }
 
-    /** Whether the branch ends now, if no more input is on its way. The next block then begins anew. */
+    /** Whether the branch ends, given that every block which the ledger had by that time has come. The next block then begins anew. */
     public boolean isReached(long nowNanos) {
         boolean reached = nowNanos - lastBlockNanos >= PAUSE.toNanos()
                 || (outgrown && nowNanos - outgrownNanos >= BURST.toNanos());

@@ -78,7 +78,7 @@ class SettledHashesTest {
         settleAndArchive(0, 128);
         hashes.extend(chain());
 
-        settle(0, 128 + 64);
+        settle(0, 128 + 63);
         assertThat(hashes.rulesOut(FRESH, chain())).isTrue();
         settle(0, 128 + 65);
         assertThat(hashes.rulesOut(FRESH, chain())).isFalse();
@@ -104,14 +104,17 @@ class SettledHashesTest {
         assertKnowsTheLog();
     }
 
-    @Test
-    void aFileOfAnotherHistoryUnderTheSameGenerationIsNotBelieved() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileOfAnotherHistoryUnderTheSameGenerationIsNotBelieved(boolean restarts) throws IOException {
         settleAndArchive(0, 320);
         hashes.extend(chain());
         log.subList(100, 320).clear();
         settleAndArchive(1, 500);
 
-        restart();
+        if (restarts) {
+            restart();
+        }
         hashes.extend(chain());
 
         assertKnowsTheLog();
