@@ -9,7 +9,7 @@ archive was enough. The hash then named the newer block in queries and in `expor
 5 s, the post gets 503 `replicas_away`. The first fix still asked the archive for the block's file, [which proves
 nothing](bug-ops2-upgrade-accepts-reused-hash.md).
 
-**Cost.** Each new block costs a look-up at a few replicas. While the archive is away and no replica can search all of history, no
-new block is taken.
+**Cost.** Each new block costs a look-up at a few replicas. While the archive is away and no replica can search all of history, a
+new block needs [the feed's own index](bug-feed3-old-fleet-stops-without-archive.md).
 
 **Test.** `FeedNodeTest.theArchiveOrAReplicaCatchesAReusedHashAndANewBlockNeedsTheWordOfOne`.

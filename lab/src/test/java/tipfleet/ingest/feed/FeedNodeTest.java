@@ -190,6 +190,15 @@ class FeedNodeTest {
     }
 
     @Test
+    void aMarkAboveTheBlockIsRefusedEvenIfTheBlockIsKnown() throws Exception {
+        Block staged = blocks.child(first, 1);
+        client.restore(staged);
+
+        assertRefused(() -> client.publish(staged, Placement.HEAD.with(new Finality(null, 102L))), 400, "finalized:");
+        assertThat(client.ledger().head()).isEqualTo(first.header());
+    }
+
+    @Test
     void aTipThatWasAbandonedIsNotReportedAsTheTip() throws Exception {
         Block old = serve(2).getLast();
         Block rival = blocks.child(first, 1);
@@ -811,9 +820,7 @@ class FeedNodeTest {
         int port = FreePorts.findRange(Ports.PER_NODE);
         data = directory.resolve(folder);
         feed = FeedNode.start(
-                new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES, 0),
-                network,
-                archive);
+                new FeedSettings("feed", data, port, coordinator.seats, MAX_REQUEST_BYTES, 0), network, archive);
         url = api.uri(network.advertised(port), "");
         client = new FeedClient(api, url, Duration.ZERO);
         await("the feed has the chain")

@@ -128,7 +128,8 @@ public final class FeedNode implements AutoCloseable {
         return loop;
     }
 
-    private void describe(DataDirectory data, Registrar registrar, Spool spool, SpoolArchiver archiver, SettledHashes hashes) {
+    private void describe(
+            DataDirectory data, Registrar registrar, Spool spool, SpoolArchiver archiver, SettledHashes hashes) {
         Metrics.diskFree(metrics, data);
         Metrics.gauge(
                 metrics,

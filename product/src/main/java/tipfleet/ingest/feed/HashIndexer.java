@@ -49,7 +49,9 @@ final class HashIndexer implements AutoCloseable {
             failing = false;
         } catch (IOException e) {
             if (!failing && !Thread.currentThread().isInterrupted()) {
-                LOG.warn("cannot index the settled hashes, so others must vouch for new blocks meanwhile: {}", e.toString());
+                LOG.warn(
+                        "cannot index the settled hashes, so others must vouch for new blocks meanwhile: {}",
+                        e.toString());
             }
             failing = true;
         }

@@ -63,6 +63,10 @@ final class Intake {
      */
     BlockInfo accept(List<Posted> line, Placement placement) throws IOException, InterruptedException {
         Chain chain = registrar.awaitChain();
+        // The log looks at the marks only of a block that it does not know.
+        if (!placement.finality().fits(line.getLast().block().height())) {
+            throw PostRefusals.of(Verdict.WRONG_MARKS, line.getLast().file().info(), chain);
+        }
         boolean namesHead = PostRules.namesHead(chain, placement);
         Hash lastHash = line.getLast().block().hash();
         List<Prepared> blocks = InParallel.map(

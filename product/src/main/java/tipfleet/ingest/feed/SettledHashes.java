@@ -93,9 +93,7 @@ final class SettledHashes {
     void extend(Chain chain) throws IOException {
         ArchivedLog log = new ArchivedLog(archive, chain);
         Proof known = proof;
-        long pages = known == null || damaged || !continues(chain, known.chain())
-                ? prove(chain, log)
-                : known.pages();
+        long pages = known == null || damaged || !continues(chain, known.chain()) ? prove(chain, log) : known.pages();
         proof = new Proof(chain, pages);
         while (true) {
             long next = pages * LogPage.ENTRIES + nextPage.size();
@@ -187,8 +185,8 @@ final class SettledHashes {
         try (InputStream in = Files.newInputStream(file)) {
             for (boolean more = true; more && passed < limit; ) {
                 int asked = (int) Math.min(PAGES_AT_ONCE, limit - passed);
-                List<byte[]> payloads =
-                        ChecksummedFrames.scan(in.readNBytes(asked * PAGE_BYTES)).payloads();
+                List<byte[]> payloads = ChecksummedFrames.scan(in.readNBytes(asked * PAGE_BYTES))
+                        .payloads();
                 for (byte[] payload : payloads) {
                     ByteBuffer page = ByteBuffer.wrap(payload);
                     boolean known = payload.length == PAYLOAD_BYTES && payload[0] == FORMAT;

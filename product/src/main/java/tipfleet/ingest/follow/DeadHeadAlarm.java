@@ -32,6 +32,7 @@ final class DeadHeadAlarm {
 
     private final FeedClient feed;
     private final AtomicBoolean mayBeInherited = new AtomicBoolean(true);
+    private volatile long inheritedDueNanos = System.nanoTime();
     private volatile @Nullable Report last;
 
     DeadHeadAlarm(FeedClient feed) {
@@ -67,15 +68,17 @@ final class DeadHeadAlarm {
     }
 
     /**
-     * Ends an alarm that an earlier process may have left. Nothing says whether there is one, so this is tried once. It
-     * fails at the first block, whose content no node can give again.
+     * Ends an alarm that an earlier process may have left. Nothing says whether there is one, so this is tried until a feed has
+     * answered once. It is refused at the first block, whose content no node can give again.
      */
     void endInherited(BlockHeader head, BlockSource ofHead) throws InterruptedException {
-        if (mayBeInherited.getAndSet(false)) {
+        if (System.nanoTime() - inheritedDueNanos >= 0 && mayBeInherited.getAndSet(false)) {
             try {
                 feed.publish(ofHead.read(), Placement.inPlaceOf(head.hash()));
             } catch (NodeException | IOException e) {
                 LOG.debug("Cannot confirm the head {}", head, e);
+                inheritedDueNanos = System.nanoTime() + REPEAT_NANOS;
+                mayBeInherited.set(!(e instanceof RefusedException));
             }
         }
     }

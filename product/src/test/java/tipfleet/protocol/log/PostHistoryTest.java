@@ -159,12 +159,12 @@ class PostHistoryTest {
         post(left, Placement.inPlaceOf(first.hash()));
         post(left, Placement.HEAD.onlyAfter(first.hash()));
         post(left, Placement.HEAD);
-        post(left, Placement.STAGED.onlyAfter(head.hash()));
+        post(left, new Placement(true, head.hash(), Finality.NONE, true));
         post(first, Placement.HEAD.onlyAfter(head.hash()));
         assertThat(state.tooDeepFork()).as("late repeats say nothing").isNull();
 
         assertThat(post(left, fromHead)).isEqualTo(Verdict.KNOWN);
-        post(head, Placement.HEAD.onlyAfter(left.hash()));
+        post(head, Placement.inPlaceOf(left.hash()));
         assertThat(state.tooDeepFork()).isEqualTo(left);
 
         post(head, fromHead);
