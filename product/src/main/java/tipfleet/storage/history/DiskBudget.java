@@ -1,5 +1,7 @@
 package tipfleet.storage.history;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.TimeUnit;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -33,6 +35,10 @@ public final class DiskBudget {
     private final long minFreeBytes;
     private final AtomicLong reservedForBlocks = new AtomicLong();
     private final AtomicLong reservedForParts = new AtomicLong();
+
+    /** Held for the one part that passes the budget. It is fair, so sealing waits for one part of a merge at most. */
+    private final ReentrantLock overdraft = new ReentrantLock(true);
+
     private volatile LongSupplier pinnedBytes = () -> 0;
     private volatile LongSupplier cachedBytes = () -> 0;
     private volatile long blockBytes;
@@ -43,10 +49,11 @@ public final class DiskBudget {
     /** Twice the most scratch that was refused. Some ledgers make parts far larger than planned, and the cache gives way to them. */
     private volatile long wantedScratchBytes;
 
-    /** Room for one file that is being written. */
+    /** Room for one file that is being written. The thread that makes room for a part must also close it. */
     public final class Reservation implements AutoCloseable {
         private final boolean isBlock;
         private long bytes;
+        private boolean overdrawn;
 
         private Reservation(boolean isBlock) {
             this.isBlock = isBlock;
@@ -56,7 +63,10 @@ public final class DiskBudget {
         public void growTo(long fileBytes) throws DiskFullException {
             long more = onDisk(fileBytes) - bytes;
             if (more > 0) {
-                take(more, isBlock);
+                while (!take(more, isBlock, overdrawn)) {
+                    awaitOverdraft();
+                    overdrawn = true;
+                }
                 bytes += more;
             }
         }
@@ -66,6 +76,10 @@ public final class DiskBudget {
             synchronized (DiskBudget.this) {
                 (isBlock ? reservedForBlocks : reservedForParts).addAndGet(-bytes);
                 bytes = 0;
+            }
+            if (overdrawn) {
+                overdrawn = false;
+                overdraft.unlock();
             }
         }
     }
@@ -158,10 +172,12 @@ public final class DiskBudget {
     }
 
     /**
-     * A folder with no room for a cache can shrink only by cutting, so scratch is then always granted. It passes the budget if a part is
+     * A folder with no room for a cache can shrink only by cutting, so one part at a time may then pass the budget. That happens if it is
      * larger than the room kept for it, or if the folder is of an older release or a larger budget.
+     *
+     * @return false if the part must first become that one
      */
-    private synchronized void take(long bytes, boolean isBlock) throws DiskFullException {
+    private synchronized boolean take(long bytes, boolean isBlock, boolean overdrawn) throws DiskFullException {
         long scratchLeft = isBlock ? Math.max(0, scratchBytes() - reservedForParts.get()) : 0;
         long needed = bytes + (isBlock ? minFreeBytes : 0);
         long free = freeBytes();
@@ -170,7 +186,8 @@ public final class DiskBudget {
                     "%s has %s free and needs %s".formatted(folder, Units.formatBytes(free), Units.formatBytes(needed)),
                     null);
         }
-        if (usedBytes() + bytes + scratchLeft > limitBytes && (isBlock || cacheLimitBytes() > 0)) {
+        boolean fits = usedBytes() + bytes + scratchLeft <= limitBytes;
+        if (!fits && (isBlock || cacheLimitBytes() > 0)) {
             long scratch = isBlock ? 0 : reservedForParts.get() + bytes;
             wantedScratchBytes = Math.max(wantedScratchBytes, scratch > scratchBytes() ? 2 * scratch : 0);
             throw new DiskFullException(
@@ -178,7 +195,22 @@ public final class DiskBudget {
                             .formatted(Units.formatBytes(limitBytes), Units.formatBytes(pinnedBytes.getAsLong())),
                     null);
         }
-        (isBlock ? reservedForBlocks : reservedForParts).addAndGet(bytes);
+        if (fits || overdrawn) {
+            (isBlock ? reservedForBlocks : reservedForParts).addAndGet(bytes);
+        }
+        return fits || overdrawn;
+    }
+
+    private void awaitOverdraft() throws DiskFullException {
+        try {
+            if (!overdraft.isHeldByCurrentThread() && overdraft.tryLock(1, TimeUnit.MINUTES)) {
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        throw new DiskFullException(
+                "another part has passed the --disk-budget of " + Units.formatBytes(limitBytes) + " already", null);
     }
 
     /** Small blocks come in larger bursts between two evictions, and room for them costs little. */

@@ -1,5 +1,7 @@
 package tipfleet.storage.history;
 
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +44,26 @@ class DiskBudgetTest {
         assertThat(budget.usedBytes()).isEqualTo(100 * MB);
         part.growTo(77 * MB);
         assertThatThrownBy(() -> budget.reserveBlock(1)).isInstanceOf(DiskFullException.class);
+    }
+
+    @Test
+    void onlyOnePartAtATimePassesTheBudget() throws Exception {
+        pinned.set(71 * MB);
+        DiskBudget.Reservation first = budget.reserveScratch();
+        first.growTo(40 * MB);
+        FutureTask<Long> second = new FutureTask<>(() -> {
+            try (DiskBudget.Reservation part = budget.reserveScratch()) {
+                part.growTo(30 * MB);
+                return budget.usedBytes();
+            }
+        });
+        Thread other = Thread.ofPlatform().start(second);
+
+        await().until(() -> second.isDone() || other.getState() == Thread.State.TIMED_WAITING);
+        assertThatThrownBy(() -> budget.reserveScratch().growTo(MB)).isInstanceOf(DiskFullException.class);
+        first.close();
+
+        assertThat(second.get()).isEqualTo(105 * MB);
     }
 
     @Test

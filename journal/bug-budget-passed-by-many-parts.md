@@ -1,0 +1,9 @@
+# A folder with no cache could pass its budget by any number of parts
+
+Found by a model that reviewed the tests: `DiskBudgetTest` set no bound, and the code had none. Sealing, merging, the scrub and downloads could each pass the budget at once.
+
+**Fix.** One part at a time may pass it, and the others wait their turn.
+
+**Rejected.** Letting only sealing pass would stop all merges in a folder of 0.4.0 that is over its budget, for as long as it is.
+
+**Test.** `DiskBudgetTest.onlyOnePartAtATimePassesTheBudget`.
