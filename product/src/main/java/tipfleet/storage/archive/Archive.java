@@ -20,11 +20,16 @@ import tipfleet.runtime.os.SetupException;
  * <p>A mistyped bucket or an unmounted folder looks like an empty archive, and would make "there is no newer record"
  * true. So the marker is read after every listing and every miss, and before every write or deletion. An object that is
  * found needs no such check, as long as its key names its content.
+ *
+ * <p>The transfer of a file may outlast its timeout if earlier ones have run out of it: see {@link TransferTimes}.
  */
 public final class Archive implements ObjectStore {
     private static final String MARKER = "tipfleet archive 1\nfleet %s\n";
     private static final Pattern MARKER_PATTERN = Pattern.compile(MARKER.formatted("([0-9a-f]{16})"));
 
+    private static final Duration SIGN_OF_LIFE = Duration.ofSeconds(5);
+
+    private final TransferTimes transfers = new TransferTimes();
     private final ObjectStore store;
     private final Supplier<@Nullable FleetId> fleet;
 
@@ -88,7 +93,13 @@ public final class Archive implements ObjectStore {
 
     @Override
     public void put(String key, Path file, Checksum checksum, Duration timeout) throws ArchiveAwayException {
-        store.put(key, file, checksum, leftAfterCheck(timeout));
+        Duration left = leftAfterCheck(timeout);
+        Deadline deadline = Deadline.after(transfers.allowed(key, left));
+        try {
+            store.put(key, file, checksum, deadline.left());
+        } catch (ArchiveAwayException e) {
+            throw noted(e, key, deadline);
+        }
     }
 
     @Override
@@ -110,12 +121,16 @@ public final class Archive implements ObjectStore {
 
     @Override
     public boolean download(String key, Path target, Duration timeout) throws IOException {
-        Deadline deadline = Deadline.after(timeout);
-        boolean found = store.download(key, target, timeout);
-        if (!found) {
-            check(deadline.left());
+        Deadline deadline = Deadline.after(transfers.allowed(key, timeout));
+        try {
+            boolean found = store.download(key, target, deadline.left());
+            if (!found) {
+                check(deadline.left());
+            }
+            return found;
+        } catch (ArchiveAwayException e) {
+            throw noted(e, key, deadline);
         }
-        return found;
     }
 
     /** Checked even if found: another fleet's archive may have the same block, and it is no copy of ours. */
@@ -149,6 +164,19 @@ public final class Archive implements ObjectStore {
     @Override
     public String toString() {
         return store.toString();
+    }
+
+    /** A transfer that runs out of time while the marker answers is slow, and gets longer when it is tried again. */
+    private ArchiveAwayException noted(ArchiveAwayException failure, String key, Deadline deadline) {
+        try {
+            if (deadline.hasPassed()) {
+                check(SIGN_OF_LIFE);
+                transfers.ranOut(key);
+            }
+        } catch (ArchiveAwayException e) {
+            failure.addSuppressed(e);
+        }
+        return failure;
     }
 
     private Duration leftAfterCheck(Duration timeout) throws ArchiveAwayException {

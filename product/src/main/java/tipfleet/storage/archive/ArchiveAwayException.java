@@ -12,7 +12,10 @@ public class ArchiveAwayException extends IOException {
 
     /** The action is what was being done, as in "read records/x". */
     static ArchiveAwayException of(String action, String store, String reason, Exception cause) {
-        return new ArchiveAwayException("cannot %s in the archive %s: %s".formatted(action, store, reason), cause);
+        String message = "cannot %s in the archive %s: %s".formatted(action, store, reason);
+        return cause instanceof ArchiveBusyException
+                ? new ArchiveBusyException(message, cause)
+                : new ArchiveAwayException(message, cause);
     }
 
     public ArchiveAwayException(String message) {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.BlockFile;
@@ -34,7 +36,7 @@ public final class ArchivedBlocks {
     public void upload(BlockInfo block, Path file, Duration timeout) throws IOException {
         Deadline deadline = Deadline.after(timeout);
         if (!has(block, timeout)) {
-            replace(block, file, deadline.left());
+            send(block, file, deadline.left());
         }
     }
 
@@ -49,17 +51,28 @@ public final class ArchivedBlocks {
 
     /** Reads the whole copy, with that timeout for each piece, and needs no room on the disk. Throws if the archive is away. */
     public boolean isSound(BlockInfo block, Duration timeout) throws IOException {
+        // A link that is merely slow must not make it count as damaged.
+        Iterator<Duration> longer =
+                Stream.iterate(timeout, each -> each.multipliedBy(4)).iterator();
         return ReadBack.isSound(
                 archive,
                 timeout,
                 () -> has(block, timeout)
-                        && ChunkDigests.of(source(block, timeout), block.sizeBytes())
+                        && ChunkDigests.of(source(block, longer.next()), block.sizeBytes())
                                 .root()
                                 .equals(block.digest()));
     }
 
-    /** Uploads the block whatever the archive holds, to mend a damaged copy. */
+    /** Uploads the block whatever the archive holds, to mend a damaged copy, and reads it back. */
     public void replace(BlockInfo block, Path file, Duration timeout) throws IOException {
+        send(block, file, timeout);
+        if (!isSound(block, timeout)) {
+            throw new ArchiveAwayException(
+                    "the archive does not give back block " + block + ", which it has just taken");
+        }
+    }
+
+    private void send(BlockInfo block, Path file, Duration timeout) throws IOException {
         Deadline deadline = Deadline.after(Deadline.forTransfer(block.sizeBytes(), timeout));
         // In this order, damage at any moment fails either the digest here or the checksum at the store.
         Checksum checksum = Checksum.of(file);

@@ -13,6 +13,11 @@ public record Deadline(long nanos) {
         return timeout.multipliedBy(Math.max(1, bytes >> 24));
     }
 
+    /** A call may round its timeout down to a millisecond. */
+    boolean hasPassed() {
+        return nanos - System.nanoTime() <= 1_000_000;
+    }
+
     /** At least a millisecond, since a timeout of zero often means none. */
     public Duration left() {
         return Duration.ofNanos(Math.max(nanos - System.nanoTime(), 1_000_000));

@@ -8,7 +8,8 @@ import tipfleet.storage.blockfile.DamagedFileException;
  * Judges the archive's copy of an object by reading it.
  *
  * <p>Damage does not always arrive as wrong bytes. A store that checks its own bytes answers with an error, and so does a bad
- * sector. That is told from an outage by the marker: an object that fails again and again while the marker answers is damaged.
+ * sector. That is told from an outage by the marker: an object that fails again and again while the marker answers is damaged,
+ * unless the store says that it is only busy.
  */
 public final class ReadBack {
     private static final int ATTEMPTS = 3;
@@ -29,7 +30,8 @@ public final class ReadBack {
             } catch (DamagedFileException e) {
                 return false;
             } catch (ArchiveAwayException e) {
-                if (archive.get(ArchiveKeys.MARKER, timeout).isEmpty()) {
+                if (e instanceof ArchiveBusyException
+                        || archive.get(ArchiveKeys.MARKER, timeout).isEmpty()) {
                     throw e;
                 }
             }

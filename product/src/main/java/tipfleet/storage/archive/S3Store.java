@@ -38,6 +38,8 @@ final class S3Store implements ObjectStore {
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int TOO_MANY_REQUESTS = 429;
+    private static final int UNAVAILABLE = 503;
 
     private interface Call<T> {
         T run() throws IOException, InterruptedException;
@@ -244,7 +246,11 @@ final class S3Store implements ObjectStore {
             S3Xml error = S3Xml.parse(answer.body());
             reason = (", " + error.field("Code") + ": " + error.field("Message")).replaceAll("\\p{Cntrl}", " ");
         }
-        throw new IOException("HTTP " + answer.status() + reason);
+        // MinIO gives SlowDownRead for an object that fails its own checks.
+        boolean busy = answer.status() == TOO_MANY_REQUESTS
+                || (answer.status() == UNAVAILABLE && !reason.startsWith(", SlowDownRead:"));
+        String message = "HTTP " + answer.status() + reason;
+        throw busy ? new ArchiveBusyException(message) : new IOException(message);
     }
 
     /** An object that another tool copied here may have no checksum, or one of its parts' checksums. */

@@ -30,7 +30,7 @@ final class ArchiveCollector {
     private final HistoryTiming timing;
     private final HistoryCounters counters;
 
-    /** What the archive said at {@link #notedNanos}. The grace is timed on this replica's own monotonic clock. */
+    /** What the archive said at {@link #notedNanos}. Each grace but the first is timed on this replica's own monotonic clock. */
     private @Nullable Catalog noted;
 
     private long notedNanos;
@@ -70,15 +70,15 @@ final class ArchiveCollector {
         if (catalogs.shortfall() != null) {
             return TaskStep.WORKED;
         }
-        if (!isHeld()) {
+        // A replica that restarts within every grace has only the old catalogs to go by, so they stay until one is old
+        // enough.
+        Catalog old = noted == null ? catalogs.olderBy(timing.grace()) : noted;
+        if (old != null && !isHeld()) {
             catalogs.collect();
         }
-        lasting = noted == null
+        lasting = old == null
                 ? List.of()
-                : noted.runs().stream()
-                        .map(SizedRun::run)
-                        .filter(present::covers)
-                        .toList();
+                : old.runs().stream().map(SizedRun::run).filter(present::covers).toList();
         listedTo = lasting.isEmpty() ? null : ArchivedRuns.PREFIX + "0";
         noted = present;
         notedNanos = timing.clock().getAsLong();

@@ -27,7 +27,6 @@ import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
 import tipfleet.storage.run.RunKind;
-import tipfleet.storage.run.SettledRecord;
 import tipfleet.storage.run.SizedRun;
 import tipfleet.storage.run.SortedRun;
 
@@ -199,22 +198,18 @@ final class ArchiveScrubber {
         return Stream.of(parts, blockFiles, abandoned).flatMap(Function.identity());
     }
 
-    /** No height leads to an abandoned tip, so they are taken from the block records. */
     private Checked queueAbandoned(Part part, Shards shards) throws IOException {
-        List<Check> found = new ArrayList<>();
         try {
-            tools.archived().reader(part, shards).forEachValue(value -> {
-                Settled entry = SettledRecord.decode(value.array());
-                if (entry != null && entry.abandoned() && duties.get().turn(entry.sequence()) == 0) {
-                    found.add(() -> check(entry.block()));
+            for (Settled entry : tools.archived().abandonedTips(part, shards)) {
+                if (duties.get().turn(entry.sequence()) == 0) {
+                    due.add(() -> check(entry.block()));
                 }
-            });
+            }
         } catch (ArchiveAwayException | DamagedFileException e) {
             // That part's own check tells an outage, which throws again, from a part that is damaged or has been
             // replaced.
             return check(part, shards);
         }
-        due.addAll(found);
         return new Checked(part.toString(), 0, CopyHealth.SOUND);
     }
 

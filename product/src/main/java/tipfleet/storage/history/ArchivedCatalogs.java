@@ -2,6 +2,7 @@ package tipfleet.storage.history;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -141,6 +142,20 @@ public final class ArchivedCatalogs {
         standing.requireRightToPublish();
         put(mended.known().join(mended.archived()));
         learn(read());
+    }
+
+    /** The best catalog that is so much older than the latest, by the archive's own clock. Null if there is none, or it is damaged. */
+    @Nullable
+    Catalog olderBy(Duration age) throws IOException {
+        List<StoredObject> all = archive.listAll(PREFIX, TIMEOUT);
+        Instant latest =
+                all.stream().map(StoredObject::modified).max(Instant::compareTo).orElse(Instant.EPOCH);
+        for (StoredObject object : all) {
+            if (!object.modified().plus(age).isAfter(latest)) {
+                return read(object.key(), TIMEOUT);
+            }
+        }
+        return null;
     }
 
     /** Deletes all but the newest few, once one of those says all that the others do. */

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.chain.Settled;
 import tipfleet.protocol.shard.Shards;
 import tipfleet.storage.archive.ArchiveAwayException;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -28,6 +29,7 @@ import tipfleet.storage.run.PartReader;
 import tipfleet.storage.run.PartWriter;
 import tipfleet.storage.run.RunEntry;
 import tipfleet.storage.run.Search;
+import tipfleet.storage.run.SettledRecord;
 import tipfleet.storage.run.SortedRun;
 
 /** The parts in the archive, each under {@code runs/1/RUN/INDEX}. Any thread may use it. */
@@ -150,6 +152,18 @@ final class ArchivedRuns {
     PartReader reader(Part part, Shards shards) throws IOException {
         return new PartReader(
                 part, shards, new ChunkedBytes((position, length) -> read(part, position, length, TIMEOUT)));
+    }
+
+    /** The abandoned tips that a part of block records names. No height leads to them. */
+    List<Settled> abandonedTips(Part part, Shards shards) throws IOException {
+        List<Settled> found = new ArrayList<>();
+        reader(part, shards).forEachValue(value -> {
+            Settled entry = SettledRecord.decode(value.array());
+            if (entry != null && entry.abandoned()) {
+                found.add(entry);
+            }
+        });
+        return found;
     }
 
     /** The run that an object under {@link #PREFIX} belongs to, if its name is one. */

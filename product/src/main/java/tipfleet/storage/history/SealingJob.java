@@ -185,6 +185,10 @@ final class SealingJob {
         for (Part part : run.parts().toList()) {
             if (!PartRebuilder.canRebuild(part) && !tools.files().isSoundInArchive(part, shards)) {
                 upload(List.of(part));
+                if (!tools.files().isSoundInArchive(part, shards)) {
+                    throw new ArchiveAwayException(
+                            "the archive does not give back " + part + ", which it has just taken");
+                }
             }
         }
     }

@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.protocol.chain.BlockInfo;
+import tipfleet.protocol.chain.Settled;
+import tipfleet.storage.archive.ArchiveAwayException;
+import tipfleet.storage.blockfile.DamagedFileException;
 import tipfleet.storage.run.Catalog;
 import tipfleet.storage.run.Part;
+import tipfleet.storage.run.RunKind;
 import tipfleet.storage.run.SortedRun;
 
 /**
@@ -105,12 +109,37 @@ final class ShortfallRepair {
         nextSurveyNanos = now() + 3 * patienceNanos();
         if (found > 0 && now() - lackingSinceNanos < PATIENCES_BEFORE_GIVING_UP * patienceNanos()) {
             return TaskStep.WAITING;
-        } else if (found > 0) {
+        }
+        found += missingAbandonedTips(present);
+        if (found > 0) {
             LOG.error("the archive lacks {} sealed blocks and parts, which no running replica has", found);
             counters.archiveLost.add(found);
         }
         tools.catalogs().publishAgain(present);
         return TaskStep.WORKED;
+    }
+
+    /** Replicas let their files go when they are sealed, so they are not waited for. */
+    private long missingAbandonedTips(Shortfall present) throws IOException {
+        long missing = 0;
+        for (Part part : present.runs().stream()
+                .filter(run -> run.kind() == RunKind.BLOCKS && run.last() >= present.blocksFrom())
+                .flatMap(SortedRun::parts)
+                .toList()) {
+            try {
+                for (Settled entry :
+                        tools.archived().abandonedTips(part, present.known().shards())) {
+                    if (entry.sequence() >= present.archived().settledCount() && !blocks.isArchived(entry.block())) {
+                        LOG.error("the archive lacks the abandoned tip {}", entry.block());
+                        missing++;
+                    }
+                }
+            } catch (ArchiveAwayException | DamagedFileException e) {
+                // A lost part must not keep the catalog back. If the archive is merely away, publishing fails next.
+                LOG.warn("cannot look for the abandoned tips of {}: {}", part, e.getMessage());
+            }
+        }
+        return missing;
     }
 
     private long missingBlocks(Shortfall present) throws IOException {

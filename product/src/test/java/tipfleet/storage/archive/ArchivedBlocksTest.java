@@ -2,6 +2,7 @@ package tipfleet.storage.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static tipfleet.storage.archive.Archives.TIMEOUT;
 
 import java.io.IOException;
@@ -55,6 +56,16 @@ class ArchivedBlocksTest {
 
         assertThatThrownBy(() -> blocks.download(block, copy, timeout)).isInstanceOf(ArchiveAwayException.class);
         assertThat(blocks.download(largest, copy, timeout)).isFalse();
+    }
+
+    @Test
+    void aBlockGetsThroughALinkThatIsTooSlowForItsTimeout() {
+        Duration timeout = Duration.ofMillis(50);
+        store.setTransferTime(timeout.multipliedBy(5));
+
+        await().ignoreExceptions().untilAsserted(() -> blocks.upload(block, file, timeout));
+        await().ignoreExceptions().until(() -> blocks.download(block, copy, timeout));
+        await().until(() -> blocks.isSound(block, timeout));
     }
 
     @Test

@@ -27,6 +27,7 @@ public final class FakeObjectStore implements ObjectStore {
     private final AtomicLong reads = new AtomicLong();
     private final AtomicLong writes = new AtomicLong();
     private volatile Duration delay = Duration.ZERO;
+    private volatile Duration transferTime = Duration.ZERO;
     private volatile boolean away;
     private volatile boolean full;
     private volatile boolean damaging;
@@ -45,6 +46,16 @@ public final class FakeObjectStore implements ObjectStore {
     /** Every call takes this long, or fails at its timeout. */
     public void setDelay(Duration delay) {
         this.delay = delay;
+    }
+
+    /** Moving any object but the marker takes this long more, as over a slow link. */
+    public void setTransferTime(Duration time) {
+        transferTime = time;
+    }
+
+    /** Makes every object that much older, by the store's clock. */
+    public void age(Duration by) {
+        objects.replaceAll((_, entry) -> new Entry(entry.content, entry.modified.minus(by)));
     }
 
     /** Writes fail, and the rest works. */
@@ -134,7 +145,7 @@ public final class FakeObjectStore implements ObjectStore {
 
     @Override
     public Optional<byte[]> get(String key, long offset, int length, Duration timeout) throws ArchiveAwayException {
-        answer(timeout);
+        transfer(key, timeout);
         if (unreadable.contains(key)) {
             throw new ArchiveAwayException("HTTP 503, SlowDownRead");
         }
@@ -196,7 +207,7 @@ public final class FakeObjectStore implements ObjectStore {
 
     private void write(String key, byte[] content, boolean replace, Duration timeout) throws ArchiveAwayException {
         ArchiveKeys.checked(key);
-        answer(timeout);
+        transfer(key, timeout);
         if (full) {
             throw new ArchiveAwayException("the archive is full");
         }
@@ -217,8 +228,15 @@ public final class FakeObjectStore implements ObjectStore {
         }
     }
 
+    private void transfer(String key, Duration timeout) throws ArchiveAwayException {
+        answer(key.equals(ArchiveKeys.MARKER) ? delay : delay.plus(transferTime), timeout);
+    }
+
     private void answer(Duration timeout) throws ArchiveAwayException {
-        Duration wait = delay;
+        answer(delay, timeout);
+    }
+
+    private void answer(Duration wait, Duration timeout) throws ArchiveAwayException {
         boolean late = wait.compareTo(timeout) > 0;
         try {
             if (wait.isPositive()) {

@@ -19,7 +19,9 @@ final class FaultyProxy implements AutoCloseable {
         DAMAGE_ANSWER,
         CUT_ANSWER,
         /** Answers an upload as MinIO does when its disk is full. */
-        FULL
+        FULL,
+        /** Refuses a request for a key with the mark, as a store does that throttles one prefix. */
+        THROTTLE
     }
 
     private static final String FULL_BODY = "<Error><Code>XMinioStorageFull</Code><Message>Storage backend has"
@@ -52,6 +54,11 @@ final class FaultyProxy implements AutoCloseable {
         listener.close();
     }
 
+    private static void refuse(Socket client, String status, String body) throws IOException {
+        String head = "HTTP/1.1 " + status + "\r\nConnection: close\r\nContent-Length: " + body.length();
+        client.getOutputStream().write((head + "\r\n\r\n" + body).getBytes(ISO_8859_1));
+    }
+
     private void pass(Socket from, Socket to, boolean upload) {
         try (from;
                 to) {
@@ -66,9 +73,10 @@ final class FaultyProxy implements AutoCloseable {
                     to.getOutputStream().write(buffer, 0, mark + 1);
                     return;
                 } else if (now == Fault.FULL && upload) {
-                    String head = "HTTP/1.1 507 Insufficient Storage\r\nConnection: close\r\nContent-Length: ";
-                    from.getOutputStream()
-                            .write((head + FULL_BODY.length() + "\r\n\r\n" + FULL_BODY).getBytes(ISO_8859_1));
+                    refuse(from, "507 Insufficient Storage", FULL_BODY);
+                    return;
+                } else if (now == Fault.THROTTLE && upload) {
+                    refuse(from, "503 Slow Down", "<Error><Code>SlowDown</Code></Error>");
                     return;
                 }
                 to.getOutputStream().write(buffer, 0, count);

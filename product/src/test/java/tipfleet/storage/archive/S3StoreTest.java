@@ -114,6 +114,26 @@ class S3StoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void anObjectWhoseReadsAreThrottledIsNotCalledDamaged() throws IOException {
+        Archive archive = Archives.over(store);
+        archive.put(FaultyProxy.MARK, DIGITS, TIMEOUT);
+        proxy.fault = Fault.THROTTLE;
+
+        assertAway(
+                () -> ReadBack.isSound(
+                        archive,
+                        TIMEOUT,
+                        () -> archive.stat(FaultyProxy.MARK, TIMEOUT).isPresent()),
+                "503");
+        assertAway(
+                () -> ReadBack.isSound(
+                        archive,
+                        TIMEOUT,
+                        () -> archive.get(FaultyProxy.MARK, TIMEOUT).isPresent()),
+                "SlowDown");
+    }
+
+    @Test
     void answerThatIsDamagedOrCutOnTheWayIsAway() throws IOException {
         store.put("key", MARKED, TIMEOUT);
         Path copy = folder.resolve("copy");

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.storage.archive.ArchiveKeys;
@@ -87,6 +89,24 @@ class ArchiveDamageTest {
         fleet.rest();
 
         assertThat(damaged).isNotEmpty();
+        assertThat(fleet.refusals(ID)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"blocks/", "/BLOCKS-"})
+    void whatIsDamagedOnArrivalAgainAndAgainIsNotLetGo(String kind) throws IOException {
+        fleet = new StoreFleet(folder, 2, 1, ROOMY);
+        fleet.skippedTasks.add("collect");
+        Map<String, Integer> writes = new ConcurrentHashMap<>();
+        fleet.bucket.damageOnArrival(key -> key.contains(kind) && writes.merge(key, 1, Integer::sum) <= 3);
+        fleet.grow(20);
+        fleet.rest();
+
+        assertThat(fleet.stores.get(ID).usage().sealedHeight()).isGreaterThan(20);
+        assertThat(exported(fleet.chain.getFirst())).isEqualTo(fleet.chain.getFirst());
+        assertThat(exported(fleet.abandoned.getFirst())).isEqualTo(fleet.abandoned.getFirst());
+        fleet.wipe(ID);
+        fleet.rest();
         assertThat(fleet.refusals(ID)).isZero();
     }
 

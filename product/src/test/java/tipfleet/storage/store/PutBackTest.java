@@ -140,6 +140,30 @@ class PutBackTest {
     }
 
     @Test
+    void abandonedTipsThatWentWithTheOldArchiveAreReported() throws IOException {
+        // After a start the scrub rests for longer than this takes.
+        fleet.stop("replica-1");
+        fleet.stop(ID);
+        putBack();
+        fleet.start(ID);
+
+        for (int round = 0; round < 10; round++) {
+            fleet.round();
+        }
+
+        long gone = fleet.log.stream()
+                .limit(fleet.stores.get(ID).inventory().sealedCount())
+                .map(entry ->
+                        ArchiveKeys.block(entry.block().hash(), entry.block().digest()))
+                .filter(key -> !fleet.bucket.keys().contains(key))
+                .count();
+        assertThat(fleet.stores.get(ID).archiveTrouble()).isNull();
+        assertThat(fleet.stores.get(ID).counters().archiveLost.sum())
+                .isPositive()
+                .isEqualTo(gone);
+    }
+
+    @Test
     void theBackupsRunsStayWhileTheirReplacementLacksAPart() throws IOException {
         SortedRun wide = new ArchivedCatalogs(fleet.archive)
                 .read()

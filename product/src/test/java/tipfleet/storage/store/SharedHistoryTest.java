@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -36,6 +38,27 @@ class SharedHistoryTest {
 
     @TempDir
     Path folder;
+
+    @Test
+    void aCollectorThatRestartsWithinEveryGraceStillCollects() throws IOException {
+        try (StoreFleet fleet = new StoreFleet(folder, 2, 1, ROOMY)) {
+            List<Long> collected = new ArrayList<>();
+            while (collected.size() < 8) {
+                fleet.grow(6);
+                fleet.bucket.age(Duration.ofSeconds(30));
+                collected.add(fleet.stores
+                        .get("replica-0")
+                        .counters()
+                        .collectedObjects
+                        .sum());
+                fleet.stop("replica-0");
+                fleet.start("replica-0");
+            }
+
+            assertThat(collected).startsWith(0L, 0L, 0L).anyMatch(count -> count > 0);
+            assertThat(fleet.refusals("replica-0")).isZero();
+        }
+    }
 
     @Test
     void whileHistoryFitsEveryReplicaAnswersFromItsOwnDisk() throws IOException {
