@@ -3,15 +3,16 @@ info:
   title: tipfleet
   version: '1'
   description: >-
-    The whole HTTP interface. Queries go to any replica, or to a balancer in front of them. Blocks go to the feed, and
+    The whole HTTP interface. Queries go to any gateway or replica, or to a balancer in front of them. Blocks go to a feed, and
     administration to any coordinator node. Hex is read in either case and written in lower case. Every GET on a
-    replica also takes HEAD and OPTIONS. docs/api.md explains the guarantees.
+    gateway or replica also takes HEAD and OPTIONS. Later releases may add members to any object. docs/api.md explains the
+    guarantees, and lists the errors that any request can get, such as those for its size or for an overloaded server.
 servers:
-  - {url: 'http://127.0.0.1:8080', description: A replica or a balancer}
+  - {url: 'http://127.0.0.1:8080', description: 'A gateway, a replica or a balancer'}
 tags:
-  - {name: queries, description: On any replica. Open to all origins.}
+  - {name: queries, description: On any gateway or replica. Open to all origins.}
   - {name: monitoring, description: On every node.}
-  - {name: feed, description: On the feed.}
+  - {name: feed, description: On any feed.}
   - {name: administration, description: On any coordinator node.}
 security: []
 
@@ -182,11 +183,20 @@ paths:
           headers:
             Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
             Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+            Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
           content: {text/event-stream: {schema: {type: string}}}
         '400': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /rpc:
+    get:
+      operationId: openWebSocket
+      tags: [queries]
+      summary: A WebSocket for Ethereum JSON-RPC and its subscriptions, which docs/json-rpc.md describes
+      parameters:
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [websocket]}}
+      responses:
+        '101': {description: The connection is a WebSocket from here on.}
     post:
       operationId: callEthereum
       tags: [queries]
@@ -201,10 +211,11 @@ paths:
                 - {type: array, minItems: 1, items: {$ref: '#/components/schemas/RpcCall'}}
       responses:
         '200':
-          description: Results and errors. The block headers are left out when no call was well-formed.
+          description: Results and errors. The block headers are left out when no reply comes from the tip, or any is an upstream node's own.
           headers:
             Ledger-Block: {schema: {$ref: '#/components/schemas/BlockText'}}
             Ledger-Epoch: {schema: {type: integer}}
+            Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
           content: {application/json: {schema: {$ref: '#/components/schemas/RpcReplies'}}}
         '204': {description: The request held only notifications.}
         '413': {$ref: '#/components/responses/Rejected'}
@@ -224,7 +235,10 @@ paths:
     get:
       operationId: getReadiness
       tags: [monitoring]
-      summary: Whether a query would be answered now
+      summary: Whether the node should get new requests
+      description: >-
+        A gateway or replica is ready if a query would be answered now, it has room for a connection, and no stop has begun. A feed or
+        coordinator node is ready while it hears a leader.
       responses:
         '200': {$ref: '#/components/responses/Healthy'}
         '503': {$ref: '#/components/responses/Refused'}
@@ -264,7 +278,7 @@ paths:
       parameters:
         - name: wait
           in: query
-          description: Answer only when the block or a successor is the tip.
+          description: Answer only when the block or a newer one is the tip. The status is abandoned if that one is on another branch.
           schema: {type: string, enum: [tip]}
         - {name: head, in: query, description: False stages the block., schema: {type: boolean, default: true}}
         - {name: after, in: query, description: Move the head only if it is this block., schema: {$ref: '#/components/schemas/Hash'}}
@@ -292,6 +306,7 @@ paths:
                   status: {type: string, enum: [accepted, staged, tip, abandoned]}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
         '409':
           $ref: '#/components/responses/Rejected'
           description: The code is unknown_parent, conflicting_block, fork_too_deep, head_moved or too_many_staged.
@@ -333,6 +348,7 @@ paths:
                     type: array
                     items: {$ref: '#/components/schemas/Hash'}
         '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
   /v1/fleet:
@@ -341,11 +357,14 @@ paths:
       tags: [administration]
       security: [token: []]
       summary: The leader, the tip and each replica's state
+      parameters:
+        - {name: local, in: query, description: "Answer from this node's own log, without asking the leader.", schema: {type: boolean, enum: [true]}}
       responses:
         '200':
           description: A follower's view may be slightly old.
           content: {application/json: {schema: {$ref: '#/components/schemas/Fleet'}}}
         '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
 
   /v1/drain:
     post:
@@ -362,6 +381,7 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Drain'}}}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
@@ -388,6 +408,7 @@ paths:
           content: {application/json: {schema: {type: object, required: [seat, generation, endpoint]}}}
         '400': {$ref: '#/components/responses/Rejected'}
         '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
         '404': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
@@ -402,10 +423,18 @@ paths:
           description: The node may do so for the next minute. One that is running ignores the call.
           content: {application/json: {schema: {type: object}}}
         '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The cluster's secret; `token` in a local fleet's fleet.json.}
+    token:
+      type: http
+      scheme: bearer
+      description: >-
+        The file `token` in a holder's folder of credentials, or `token` in a local fleet's fleet.json. An unknown token gets 401, and
+        one of another role 403. Posting blocks takes a publisher's, and administration an operator's. A monitor's and an operator's may
+        read /v1/fleet and /v1/ledger.
 
   parameters:
     Block:
@@ -446,6 +475,7 @@ components:
   headers:
     LedgerBlock: {required: true, description: The tip that answered., schema: {$ref: '#/components/schemas/BlockText'}}
     LedgerEpoch: {required: true, description: Rises with each new tip., schema: {type: integer}}
+    LedgerLost: {description: Sent while the ledger has left the branch that the fleet serves., schema: {type: string, enum: ['true']}}
     ETag: {required: true, description: The tip's hash., schema: {type: string, pattern: '^"0x[0-9a-f]{64}"$'}}
 
   responses:
@@ -454,6 +484,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/HeaderAnswer'}}}
     Headers:
@@ -461,6 +492,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/HeaderPageAnswer'}}}
     Transaction:
@@ -468,6 +500,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/TransactionAnswer'}}}
     Transactions:
@@ -475,6 +508,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/TransactionPageAnswer'}}}
     Receipt:
@@ -482,6 +516,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/ReceiptAnswer'}}}
     Logs:
@@ -489,6 +524,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/LogPageAnswer'}}}
     Account:
@@ -496,6 +532,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/AccountAnswer'}}}
     Accounts:
@@ -503,6 +540,7 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
       content: {application/json: {schema: {$ref: '#/components/schemas/AccountListAnswer'}}}
     NotModified:
@@ -510,12 +548,14 @@ components:
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
         ETag: {$ref: '#/components/headers/ETag'}
     Absent:
       description: At this tip there is no such thing (404), or a fork took away the cursor's block (409).
       headers:
         Ledger-Block: {$ref: '#/components/headers/LedgerBlock'}
         Ledger-Epoch: {$ref: '#/components/headers/LedgerEpoch'}
+        Ledger-Lost: {$ref: '#/components/headers/LedgerLost'}
       content: {application/json: {schema: {$ref: '#/components/schemas/Absence'}}}
     Rejected:
       description: The request is wrong, and the message says how. It names no block.
@@ -540,77 +580,66 @@ components:
     BlockName:
       type: object
       required: [height, hash]
-      additionalProperties: false
       properties:
         height: {$ref: '#/components/schemas/Count'}
         hash: {$ref: '#/components/schemas/Hash'}
     HeaderAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/Header'}
     HeaderPageAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/HeaderPage'}
     TransactionAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/Transaction'}
     TransactionPageAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/TransactionPage'}
     ReceiptAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/Receipt'}
     LogPageAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/LogPage'}
     AccountAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/Account'}
     AccountListAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/AccountList'}
     ForkAnswer:
       type: object
       required: [block, data]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         data: {$ref: '#/components/schemas/Fork'}
     Fork:
       type: object
       required: [abandoned, commonAncestor, tooOld]
-      additionalProperties: false
       properties:
         abandoned: {$ref: '#/components/schemas/BlockName'}
         commonAncestor: {$ref: '#/components/schemas/Ancestor'}
@@ -625,7 +654,6 @@ components:
     Header:
       type: object
       required: [height, hash, parent, time, transactionCount]
-      additionalProperties: false
       properties:
         height: {$ref: '#/components/schemas/Count'}
         hash: {$ref: '#/components/schemas/Hash'}
@@ -635,7 +663,6 @@ components:
     HeaderPage:
       type: object
       required: [items, next]
-      additionalProperties: false
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Header'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
@@ -643,7 +670,6 @@ components:
     Transaction:
       type: object
       required: [hash, from, to, value, fee, nonce, status, data, blockHeight, blockHash, blockTime, index]
-      additionalProperties: false
       properties:
         hash: {$ref: '#/components/schemas/Hash'}
         from: {$ref: '#/components/schemas/Address'}
@@ -661,7 +687,6 @@ components:
     TransactionPage:
       type: object
       required: [items, next]
-      additionalProperties: false
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Transaction'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
@@ -669,7 +694,6 @@ components:
       description: A token's transfer, or with a null asset, a payment that a contract made.
       type: object
       required: [asset, from, to, value]
-      additionalProperties: false
       properties:
         asset: {type: [string, 'null'], pattern: '^0x[0-9a-f]{40}$'}
         from: {$ref: '#/components/schemas/Address'}
@@ -678,7 +702,6 @@ components:
     Receipt:
       type: object
       required: [hash, fee, status, logCount, ethereum, blockHeight, blockHash, blockTime, index]
-      additionalProperties: false
       properties:
         hash: {$ref: '#/components/schemas/Hash'}
         fee: {$ref: '#/components/schemas/Amount'}
@@ -701,14 +724,12 @@ components:
     LogPage:
       type: object
       required: [items, next]
-      additionalProperties: false
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Log'}}
         next: {type: [string, 'null'], pattern: '^[A-Za-z0-9_-]+$'}
     Account:
       type: object
       required: [address, balance, nonce]
-      additionalProperties: false
       properties:
         address: {$ref: '#/components/schemas/Address'}
         balance: {$ref: '#/components/schemas/Amount'}
@@ -717,14 +738,12 @@ components:
     AccountList:
       type: object
       required: [items]
-      additionalProperties: false
       properties:
         items: {type: array, items: {$ref: '#/components/schemas/Account'}}
         asOf: {$ref: '#/components/schemas/BlockName'}
     Absence:
       type: object
       required: [block, error]
-      additionalProperties: false
       properties:
         block: {$ref: '#/components/schemas/BlockName'}
         error: {$ref: '#/components/schemas/Error'}
@@ -738,18 +757,15 @@ components:
     Failure:
       type: object
       required: [error]
-      additionalProperties: false
       properties: {error: {$ref: '#/components/schemas/Error'}}
     Refusal:
       type: object
       required: [error]
-      additionalProperties: false
       properties:
         error: {$ref: '#/components/schemas/RetryableError'}
     RetryableError:
       type: object
       required: [code, message, retryable]
-      additionalProperties: false
       properties:
         code: {type: string}
         message: {type: string}
@@ -765,7 +781,6 @@ components:
     RpcReply:
       type: object
       required: [jsonrpc, id]
-      additionalProperties: false
       properties:
         jsonrpc: {type: string, enum: ['2.0']}
         id: {type: [string, number, 'null']}
@@ -823,6 +838,7 @@ components:
     Fleet:
       type: object
       required: [leader, tip, replicas]
+      additionalProperties: true
       properties:
         leader: {type: [string, 'null']}
         source: {type: string, description: The node whose knowledge this is.}

@@ -59,7 +59,11 @@ public final class JsonRpc implements RpcHandler {
                     });
             }
         });
-        boolean namesBlock = entries.stream().anyMatch(Call.class::isInstance);
+        // A gateway with an upstream node gives a pinned call's result under the same name, so the error here must have
+        // none.
+        boolean namesBlock = entries.stream()
+                .anyMatch(
+                        entry -> entry instanceof Call call && !PinnedMethods.BLOCK_PLACES.containsKey(call.method()));
         byte[] bytes = replies.finish();
         return new Reply(bytes.length == 0 ? 204 : 200, namesBlock, bytes);
     }

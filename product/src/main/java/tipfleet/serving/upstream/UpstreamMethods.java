@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import tipfleet.serving.rpc.PinnedMethods;
 import tools.jackson.databind.JsonNode;
 
 /** Who answers which call. Only these methods reach the node, so its debug and admin APIs stay its own. */
@@ -15,9 +16,7 @@ final class UpstreamMethods {
     private static final String PENDING = "pending";
     static final String BY_HASH = "eth_getTransactionByHash";
 
-    /** Each with the place of its block among its parameters. */
-    private static final Map<String, Integer> PINNED =
-            Map.of("eth_call", 1, "eth_getCode", 1, "eth_getStorageAt", 2, "eth_getProof", 2);
+    private static final Map<String, Integer> PINNED = PinnedMethods.BLOCK_PLACES;
 
     private static final Map<String, Integer> LOCAL_UNLESS_PENDING =
             Map.of("eth_getTransactionCount", 1, "eth_getBalance", 1, "eth_getBlockByNumber", 0);

@@ -20,6 +20,15 @@ public final class OpenApi {
     private final SchemaRegistry schemas = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
     private final Set<String> seen = new TreeSet<>();
 
+    /** The document lets later releases add members. This release must send none that it does not name. */
+    public OpenApi() {
+        for (JsonNode schema : document.at("/components/schemas")) {
+            if (schema.has("properties") && !schema.has("additionalProperties")) {
+                schema.asObject().put("additionalProperties", false);
+            }
+        }
+    }
+
     public void check(String method, String target, Response response) {
         String path = target.split("\\?", -1)[0];
         String template = document.get("paths").propertyNames().stream()

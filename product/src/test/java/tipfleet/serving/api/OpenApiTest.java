@@ -25,6 +25,12 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** The query port sends what docs/openapi.yaml says, and everything that it says. */
 class OpenApiTest {
     private static final String CALL = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"eth_blockNumber\"}";
+    private static final String[] UPGRADE = {
+        "Connection: Upgrade",
+        "Upgrade: websocket",
+        "Sec-WebSocket-Version: 13",
+        "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ=="
+    };
 
     @AutoClose
     private final TestServer replica = new TestServer();
@@ -83,6 +89,7 @@ class OpenApiTest {
                 "POST",
                 "/rpc",
                 replica.connect().send(Wire.post("/rpc", notification)).read());
+        api.check("GET", "/rpc", replica.get("/rpc", UPGRADE));
         for (Mode mode : List.of(Mode.CONFIRM, Mode.REFUSE)) {
             replica.gate.mode = mode;
             for (String target : targets) {
@@ -126,6 +133,15 @@ class OpenApiTest {
         JsonNode document = new YAMLMapper().readTree(Path.of("docs/openapi.yaml"));
 
         assertThat(document.findParents("$ref")).isNotEmpty().noneMatch(schema -> schema.has("properties"));
+    }
+
+    @Test
+    void schemasAllowAddedMembersButTheCheckNoticesOne() throws IOException {
+        JsonNode document = new YAMLMapper().readTree(Path.of("docs/openapi.yaml"));
+        String added = replica.get("/v1/tip").body().replace("\"time\"", "\"added\":1,\"time\"");
+
+        assertThat(document.findValues("additionalProperties")).allMatch(JsonNode::asBoolean);
+        assertThatThrownBy(() -> api.checkSchema("HeaderAnswer", added)).hasMessageContaining("'added'");
     }
 
     @Test

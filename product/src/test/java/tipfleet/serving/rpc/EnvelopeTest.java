@@ -151,6 +151,16 @@ class EnvelopeTest {
     }
 
     @Test
+    void theLackOfAMethodThatAnUpstreamNodeAnswersAtTheTipNamesNoBlock() {
+        String call = request("eth_call", "{},'latest'");
+
+        assertThat(rpc.reply(call).at("/error/code").intValue()).isEqualTo(-32601);
+        assertThat(rpc.post(call).namesBlock()).isFalse();
+        assertThat(rpc.post("[" + call + "," + request("eth_chainId", "") + "]").namesBlock())
+                .isTrue();
+    }
+
+    @Test
     void aRefusalAnswersEachIdAndNamesNoBlock() {
         byte[] body = bytes("[" + request("eth_chainId", "") + "," + NOTIFICATION + "]")
                 .array();
