@@ -8,4 +8,4 @@ replicas prove the cluster's secret but are not encrypted, and revoking a certif
 **Not fixed.** The promises assume that nodes do not lie, and that the private network is not hostile. Without that, a gateway would need a proof with each answer, or several replicas for each read, which is another product.
 What a client with no credentials can break is within the promises, and has entries of its own. [Credentials](../docs/credentials.md#what-the-roles-do-not-stop) says what to do: keep those ports private, version the bucket, and rotate after revoking a node.
 
-**Test.** `RevokedSecretTest.aRevokedNodeNoLongerKnowsTheSecretOfLinksWithoutTls`, which is expected to fail. No test joins with a lying replica.
+**Tests.** `LyingReplicaTest` and `RevokedSecretTest`, which are expected to fail.

@@ -231,6 +231,20 @@ class CoordinatorFaultsIT {
     }
 
     @Test
+    void withTwoHostsLostOneReplacementByForceBringsTheQuorumBack() throws Exception {
+        List<LocalNode> lost = List.of(fleet.leader(), fleet.followers().getFirst());
+        lost.forEach(LocalNode::kill);
+        LocalNode replaced = lost.getFirst();
+        Files.move(replaced.data(), folder.resolve("lost-disk"));
+        int port = FreePorts.findRange(Ports.PER_NODE);
+
+        Cli.run("members", "replace", fleet.options(), "--force", replaced.id(), "127.0.0.1:" + port);
+        replaced.start(builder -> moveTo(builder.command(), port));
+
+        fleet.advance();
+    }
+
+    @Test
     void nodesThatCannotDialThemselvesProveTipsWithOneDead() throws Exception {
         fleet.coordinators().forEach(LocalNode::kill);
         for (LocalNode node : fleet.others(fleet.coordinators().getFirst())) {

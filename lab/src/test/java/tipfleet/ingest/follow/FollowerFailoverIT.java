@@ -150,6 +150,17 @@ class FollowerFailoverIT {
     }
 
     @Test
+    void aForkToAHeadSevenLowerIsFollowed() throws Exception {
+        follow(first.url());
+        anvil.mine(8, random);
+        answers.awaitTip();
+
+        anvil.fork(8, 1, random);
+
+        answers.assertCatchesUp();
+    }
+
+    @Test
     void aLongGapIsClosedInStridesThoughTheNodeForksMeanwhile() throws Exception {
         anvil.mine(90, random);
         AtomicInteger traces = new AtomicInteger();
@@ -325,13 +336,20 @@ class FollowerFailoverIT {
     /** Last, since nothing can follow it. */
     @Test
     @Order(Integer.MAX_VALUE)
-    void aForkTooDeepToFollowRaisesTheFleetsAlarm() throws Exception {
+    void aForkTooDeepToFollowRaisesTheFleetsAlarmThoughTheNodeHasDroppedItsFirstBlocks() throws Exception {
         Child follower = follow(first.url());
         for (int i = 0; i < 3; i++) {
             anvil.mine(10, random);
             answers.awaitTip();
         }
         String served = anvil.headHash();
+        first.script = (method, params) -> {
+            if (method.equals("eth_getBlockByNumber")
+                    && params.get(0).stringValue().equals("0x0")) {
+                throw new RpcError(4444, "pruned history unavailable");
+            }
+            return anvil.answer(method, params);
+        };
 
         anvil.call("anvil_reorg", 20, List.of());
 
@@ -340,7 +358,7 @@ class FollowerFailoverIT {
         assertThat(feed.ledger().head().hash()).hasToString(served);
         await().atMost(Child.PATIENCE).until(answers::ledgerLost);
         follower.close();
-        Child restarted = follow(first.url());
+        Child restarted = follow(second.url());
         await().atMost(Child.PATIENCE).until(() -> restarted.output().contains("serves a dead branch"));
         assertThat(restarted.process().isAlive()).isTrue();
     }

@@ -88,6 +88,10 @@ final class FleetTree {
         return height >= lowest;
     }
 
+    boolean hasChildOf(Hash parent) {
+        return blocks.values().stream().anyMatch(block -> block.parent().equals(parent));
+    }
+
     Stance stance(BlockHeader nodeHead, Gap gap) {
         return switch (gap) {
             case Missing(List<BlockHeader> next)

@@ -247,19 +247,29 @@ final class FollowLoop implements Runnable {
     /** The node has none of the fleet's recent blocks. It is on another chain, or has forked below them. */
     private NodeException unrelated(BlockHeader lowest, FleetTree tree, ChainCopier blocks)
             throws IOException, InterruptedException {
-        BlockHeader first = fleet.chain().firstBlock();
-        BlockHeader theirs = node.header(first.height());
-        boolean rival = first.height() > 0
-                && (theirs.parent().equals(first.parent())
-                        || Math.abs(theirs.time() - first.time()) <= RIVALS_WITHIN_SECONDS);
-        if (!rival && !theirs.hash().equals(first.hash())) {
+        if (isOnAnotherChain()) {
             throw new SetupException(
                     client + " has none of the fleet's recent blocks, nor its first" + NEEDS_EMPTY_FLEET);
         }
         // The feed would take the first block's sibling as the head, though it lacks the starting state.
-        return lowest.parent().equals(first.parent())
+        return tree.hasChildOf(lowest.parent())
+                        && lowest.parent().equals(fleet.chain().firstBlock().parent())
                 ? new NodeException(client + " has replaced the fleet's first block, which holds its starting state")
                 : forkedTooDeep(lowest, tree, blocks);
+    }
+
+    /** False if either side cannot give so old a block. The chain id is the same, and a fork must not go unreported. */
+    private boolean isOnAnotherChain() throws InterruptedException {
+        try {
+            BlockHeader first = fleet.chain().firstBlock();
+            BlockHeader theirs = node.header(first.height());
+            boolean rival = first.height() > 0
+                    && (theirs.parent().equals(first.parent())
+                            || Math.abs(theirs.time() - first.time()) <= RIVALS_WITHIN_SECONDS);
+            return !rival && !theirs.hash().equals(first.hash());
+        } catch (NodeException e) {
+            return false;
+        }
     }
 
     private NodeException forkedTooDeep(BlockHeader lowest, FleetTree tree, ChainCopier blocks)

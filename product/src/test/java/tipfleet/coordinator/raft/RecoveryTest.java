@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -430,27 +431,17 @@ class RecoveryTest {
 
     @Test
     void theRecordInAnArchiveThatTakesNoWritesMakesUpForOldDisks() {
-        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        cluster.allowOldDisks();
-        List<byte[]> early = disks(cluster);
-        cluster.run(2000);
-        cluster.archive.readOnly = true;
-
-        restartAll(cluster, early);
+        SimulatedCluster cluster = restartedOnOldDisks(before -> before.archive.readOnly = true);
 
         cluster.awaitProgress(15_000);
     }
 
     @Test
     void aFounderThatLacksTheArchiveWaitsForPeersThatReachItSlowly() {
-        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        cluster.allowOldDisks();
-        List<byte[]> early = disks(cluster);
-        cluster.run(2000);
-        cluster.machines.getFirst().loseTheArchive();
-        cluster.archive.longestCallNanos = millis(200_000);
-
-        restartAll(cluster, early);
+        SimulatedCluster cluster = restartedOnOldDisks(before -> {
+            before.machines.getFirst().loseTheArchive();
+            before.archive.longestCallNanos = millis(200_000);
+        });
         cluster.run(15_000);
 
         assertThat(cluster.machines).noneMatch(SimulatedMachine::votes);
@@ -458,13 +449,8 @@ class RecoveryTest {
 
     @Test
     void aFounderThatAloneLacksTheArchiveDoesNotGoOnFromOldDisks() {
-        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
-        cluster.allowOldDisks();
-        List<byte[]> early = disks(cluster);
-        cluster.run(2000);
-        cluster.machines.getFirst().loseTheArchive();
-
-        restartAll(cluster, early);
+        SimulatedCluster cluster =
+                restartedOnOldDisks(before -> before.machines.getFirst().loseTheArchive());
 
         cluster.awaitProgress(15_000);
     }
@@ -478,6 +464,17 @@ class RecoveryTest {
         cluster.machines.subList(0, 4).forEach(SimulatedMachine::start);
 
         cluster.awaitProgress(15_000);
+    }
+
+    /** Every disk goes back by two seconds, just after that fault. */
+    private static SimulatedCluster restartedOnOldDisks(Consumer<SimulatedCluster> fault) {
+        SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+        cluster.allowOldDisks();
+        List<byte[]> early = disks(cluster);
+        cluster.run(2000);
+        fault.accept(cluster);
+        restartAll(cluster, early);
+        return cluster;
     }
 
     private static int generationOfLeader(SimulatedCluster cluster) {
