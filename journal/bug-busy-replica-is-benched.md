@@ -1,22 +1,24 @@
-# A replica that clients keep busy is benched, with no fault
+# A replica that clients kept busy was benched, with no fault
 
-Found by a model that ran the benchmark, where [requests failed at every later step](recovering-from-overload.md). It is still open.
+Found by a model that ran the benchmark, where [requests failed at every later step](recovering-from-overload.md).
 
-**How it shows.** A model ran three replicas with blocks of 25 MB every 2 s, on four cores of a shared machine. One replica was kept to
-one of those cores, which other processes could also use, and was asked directly for 30 s. Each row is one run.
+**How it showed.** Of three replicas with blocks of 25 MB every 2 s, one was kept to one core and asked directly. It was benched at each deep fork, and often for an ordinary block.
 
-| Requests a second | Answered a second | Time that it served | Refusals as `benched` | Failed after retries |
-| --- | --- | --- | --- | --- |
-| 6,000 | 6,024 | 94% | 222 | 0 |
-| 20,000 | 6,892 | 23% | 14,020 | 393,202 |
+**Cause.** Each thread's time was sampled ten times a second. A saturated query loop left the relay's thread 14% of the core, and queries gave way only once the replica had lacked the head for a second. The leader
+waits 0.4 s. Staged blocks did not count at all, so a fork's burst left the replica 0.5 to 2 s behind its peers by the time that the head moved.
 
-The second run's answers were all checked, and none was wrong or old. Whether the load of a benched replica benches others behind a
-gateway was not measured.
+**Fix.** `ImportsFirst` has two more reasons to hold queries back. A staged block that is still missing after 50 ms keeps them to 40%. A block that the leader has chosen, which shows that the others hold it,
+keeps them to 15% for the length of the grace. A sleeping loop now goes on as soon as the block is held. The leader's rules are unchanged.
 
-**Cause, by reading.** Imports run below the queries' priority, so a busy replica is later with a block than its idle peers. The leader
-waits 0.4 s for it, and queries give way to imports only after 1 s.
+| Requests a second | Benchings before | After |
+| --- | --- | --- |
+| 12,000 for 70 s | 9 | 0 |
+| 25,000, far over its capacity | 2 in 50 s | 0 in 110 s |
 
-**Why it stays.** No fix was built. Giving way sooner [was tried before](recovering-from-overload.md#what-is-left), and did not help. A
-longer wait would let any client that saturates one replica delay every tip.
+These are single runs, on seven cores of a busy machine. Requests beyond the core's capacity still fail.
 
-**Test.** `StarvedFrontIT.aReplicaThatClientsKeepBusyIsNotBenched`, as a known issue. It runs only with `-Doverload=true`.
+**Failed fixes.** Giving way [0.2 s after the head moved](recovering-from-overload.md#what-is-left), and giving way only after the leader's choice, both came too late for a fork: 2 benchings in 100 s with the second.
+
+**Cost.** A replica whose queries need over 40% of its core queues them during a fork, and one that needs over 15% does so while the tip waits for it. In the runs at 12,000 a second, that could not be told from the noise.
+
+**Tests.** `ImportsFirstTest.saturatedLoopGivesWayBeforeTheGraceForAChosenBlockEndsAndNotForLong`, `ImportProgressTest.aStagedBlockThatIsMissingCountsAsALateBranch`, and with `-Doverload=true`, `StarvedFrontIT.aReplicaThatClientsKeepBusyIsNotBenched`.

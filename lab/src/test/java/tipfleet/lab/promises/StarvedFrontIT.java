@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tipfleet.lab.bench.Cores;
 import tipfleet.testing.KnownIssue;
 
-/** Known issues of fronts that have no processor time to spare. They need four cores to themselves: give {@code -Doverload=true}. */
+/** Fronts that have no processor time to spare. They need four cores to themselves: give {@code -Doverload=true}. */
 @Tag("tools")
 @Tag("alone")
 @EnabledIfSystemProperty(named = "overload", matches = "true")
@@ -44,14 +44,13 @@ class StarvedFrontIT {
             UpFleet.eventually(() -> fleet.query("replica-0", "/v1/tip").status(), status -> status == 200);
             double before = refusedAsBenched(fleet);
             ProcessBuilder load = Launcher.command(
-                    "load", "--urls", fleet.url("replica-0"), "--rate", 6000, "--warm-up", "1s", "--duration", "30s");
+                    "load", "--urls", fleet.url("replica-0"), "--rate", 25_000, "--warm-up", "1s", "--duration", "60s");
             confine(load, last - 3, last - 1);
 
             Launcher.Result result = Launcher.run(load);
 
             assertThat(result.status()).as(result.err()).isIn(0, 1);
-            double after = refusedAsBenched(fleet);
-            KnownIssue.mayShow(() -> assertThat(after).as("refusals as benched").isEqualTo(before));
+            assertThat(refusedAsBenched(fleet)).as("refusals as benched").isEqualTo(before);
         }
     }
 

@@ -4,41 +4,64 @@ import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Timing;
 
 /**
  * Keeps queries from making a replica so late with a block that it is benched. Any thread may use it.
  *
  * <p>Imports run at a low priority, so that an ordinary block delays no query. But then clients that saturate the core
  * leave them a sixth of it, and a fork of seven blocks takes longer than the fleet waits. A thread cannot raise its
- * priority without privileges. So once the replica has lacked a block for a second, query threads sleep instead, for as
- * long as it takes to keep them to a share of the cores. Below that share they lose nothing.
+ * priority without privileges. So query threads sleep instead, for as long as it takes to keep them to a share of the cores.
+ * Below that share they lose nothing.
  */
 public final class ImportsFirst {
-    static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    static final double QUERIES_SHARE = 0.4;
+    /** What a replica may lack, the most urgent first. Each limits the queries over a stretch of the time that it lasts. */
+    public enum Lack {
+        /**
+         * The block that the leader has chosen, since the other replicas hold it. It benches this one up to 0.4 s later, and
+         * refusals must then be prompt.
+         */
+        TIP(0.15, 30 * Timing.MILLISECOND, 500 * Timing.MILLISECOND),
+
+        /** A staged block, or one below the head. A fork's blocks come in a burst, and the lateness with each adds up. */
+        BRANCH(0.4, 50 * Timing.MILLISECOND, 30 * Timing.SECOND),
+
+        /** The ledger's newest block, as every replica does for a while. */
+        HEAD(0.4, Timing.SECOND, Timing.NEVER);
+
+        final double share;
+        private final long fromNanos;
+        private final long untilNanos;
+
+        Lack(double share, long fromNanos, long untilNanos) {
+            this.share = share;
+            this.fromNanos = fromNanos;
+            this.untilNanos = untilNanos;
+        }
+    }
 
     /** How often a loop pays for the time that it has used, and the most that queries may save up. */
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** A loop that is within its share need not be woken so often. */
-    private static final long IDLE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long IDLE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private static final long NOT_LACKING = Long.MAX_VALUE;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** What a thread has paid for, in one spell of lacking. */
-    private record Paid(long spell, long processorNanos) {}
+    /** What a thread has paid for. */
+    private record Paid(Spell spell, long processorNanos) {}
 
     private static final ThreadLocal<@Nullable Paid> PAID = new ThreadLocal<>();
 
     private final int cores;
     private final Collection<EventLoop> loops;
-    private final AtomicLong paidUntilNanos = new AtomicLong(System.nanoTime());
-    private volatile long lackingSinceNanos = NOT_LACKING;
+    private final Map<Lack, Spell> spells = new ConcurrentSkipListMap<>();
 
     /** @param loops the query loops, as they come to exist */
     public ImportsFirst(int cores, Collection<EventLoop> loops) {
@@ -46,46 +69,74 @@ public final class ImportsFirst {
         this.loops = loops;
     }
 
-    /** Says whether the replica lacks the ledger's newest block. */
-    public synchronized void setLacking(boolean lacking) {
-        if (!lacking) {
-            lackingSinceNanos = NOT_LACKING;
-        } else if (lackingSinceNanos == NOT_LACKING) {
-            lackingSinceNanos = System.nanoTime();
-            for (EventLoop loop : loops) {
-                payLater(loop, lackingSinceNanos, LATE_NANOS);
-            }
+    public synchronized void setLacking(Lack lack, boolean lacking) {
+        Spell present = spells.get(lack);
+        if (present != null && !lacking) {
+            present.ended = true;
+            spells.remove(lack);
+        } else if (present == null && lacking) {
+            Spell begun = new Spell(lack);
+            spells.put(lack, begun);
+            loops.forEach(loop -> begun.payLater(loop, lack.fromNanos));
         }
     }
 
     /** While the replica is late, sleeps for what the calling thread has used beyond the queries' share. Says whether it slept. */
     public boolean pay() {
-        long spell = lackingSinceNanos;
-        long nowNanos = System.nanoTime();
-        if (spell == NOT_LACKING
-                || nowNanos - spell < LATE_NANOS
-                || Thread.currentThread().isVirtual()) {
+        Spell spell = inForce();
+        if (spell == null || Thread.currentThread().isVirtual()) {
             return false;
         }
         Paid before = PAID.get();
         long usedNanos = THREADS.getCurrentThreadCpuTime();
         PAID.set(new Paid(spell, usedNanos));
-        if (before != null && before.spell() == spell) {
-            long costNanos = (long) ((usedNanos - before.processorNanos()) / QUERIES_SHARE / cores);
-            long untilNanos = paidUntilNanos.updateAndGet(paid ->
-                    Math.max(paid, nowNanos - Math.max(STEP_NANOS, usedNanos - before.processorNanos())) + costNanos);
-            LockSupport.parkNanos(untilNanos - nowNanos);
-            return untilNanos > nowNanos;
-        }
-        return false;
+        return before != null && before.spell().equals(spell) && spell.sleepFor(usedNanos - before.processorNanos());
     }
 
-    private void payLater(EventLoop loop, long spell, long delayNanos) {
-        if (lackingSinceNanos == spell && !loop.isShuttingDown()) {
-            loop.schedule(
-                    () -> payLater(loop, spell, pay() ? STEP_NANOS : IDLE_STEP_NANOS),
-                    delayNanos,
-                    TimeUnit.NANOSECONDS);
+    private @Nullable Spell inForce() {
+        for (Spell spell : spells.values()) {
+            if (spell.isInForce()) {
+                return spell;
+            }
+        }
+        return null;
+    }
+
+    private final class Spell {
+        private final Lack lack;
+        private final long beganNanos = System.nanoTime();
+        private final AtomicLong paidUntilNanos = new AtomicLong(beganNanos);
+        private volatile boolean ended;
+
+        Spell(Lack lack) {
+            this.lack = lack;
+        }
+
+        boolean isInForce() {
+            return System.nanoTime() - beganNanos >= lack.fromNanos && !isOver();
+        }
+
+        boolean isOver() {
+            return ended || System.nanoTime() - beganNanos >= lack.untilNanos;
+        }
+
+        /** A debt ends with the spell. */
+        boolean sleepFor(long usedNanos) {
+            long nowNanos = System.nanoTime();
+            long costNanos = (long) (usedNanos / lack.share / cores);
+            long untilNanos = paidUntilNanos.updateAndGet(
+                    paid -> Math.max(paid, nowNanos - Math.max(STEP_NANOS, usedNanos)) + costNanos);
+            for (long left = untilNanos - nowNanos; left > 0 && !isOver(); left = untilNanos - System.nanoTime()) {
+                LockSupport.parkNanos(Math.min(left, STEP_NANOS));
+            }
+            return untilNanos > nowNanos;
+        }
+
+        void payLater(EventLoop loop, long delayNanos) {
+            if (!isOver() && !loop.isShuttingDown()) {
+                loop.schedule(
+                        () -> payLater(loop, pay() ? STEP_NANOS : IDLE_STEP_NANOS), delayNanos, TimeUnit.NANOSECONDS);
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tipfleet.protocol.chain.BlockInfo;
@@ -69,6 +70,18 @@ final class Importer implements AutoCloseable {
         boolean lacksHead() {
             Registered head = chain.head();
             return head != null && (holdings == null || holdings.newest() < head.order());
+        }
+
+        /** Whether a staged block is missing, or one below the head. */
+        boolean lacksBranch(Predicate<Hash> stored) {
+            return Stream.concat(
+                            chain.staged().stream().map(entry -> entry.block().hash()),
+                            chain.headBranch().stream().map(Registered::hash))
+                    .anyMatch(hash -> !chain.isHead(hash) && !stored.test(hash));
+        }
+
+        boolean lacksTip() {
+            return holdings != null && !holdings.holdsTip(chain.tipOrder());
         }
 
         /** What keeps this replica from holding more, for the operator; null when all is well. */

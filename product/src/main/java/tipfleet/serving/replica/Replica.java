@@ -34,6 +34,7 @@ import tipfleet.runtime.os.Metrics;
 import tipfleet.runtime.os.MonotonicClock;
 import tipfleet.runtime.os.Release;
 import tipfleet.runtime.os.Resources;
+import tipfleet.serving.admission.ImportsFirst.Lack;
 import tipfleet.serving.answer.SnapshotSource;
 import tipfleet.serving.http.QueryLimits;
 import tipfleet.serving.http.QueryServer;
@@ -202,7 +203,9 @@ final class Replica implements AutoCloseable {
         if (session.gate().ready()) {
             relay.yieldToQueries();
         }
-        source.importsFirst.setLacking(progress.lacksHead());
+        source.importsFirst.setLacking(Lack.TIP, progress.lacksTip());
+        source.importsFirst.setLacking(Lack.BRANCH, progress.lacksBranch(store::has));
+        source.importsFirst.setLacking(Lack.HEAD, progress.lacksHead());
         String status = report.update(progress);
         if (!reportIfHung()) {
             session.report(progress.holdings(), status, describe(progress.lost()));

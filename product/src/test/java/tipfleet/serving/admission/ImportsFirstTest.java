@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tipfleet.runtime.net.Transport;
+import tipfleet.serving.admission.ImportsFirst.Lack;
 
 class ImportsFirstTest {
     private final EventLoopGroup loops = Transport.eventLoops("saturated", 1);
@@ -29,11 +30,25 @@ class ImportsFirstTest {
         Thread thread = loop.submit(Thread::currentThread).get();
         loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
 
-        importsFirst.setLacking(true);
+        importsFirst.setLacking(Lack.HEAD, true);
         await().pollInterval(Duration.ofMillis(1)).until(() -> thread.getState() == Thread.State.TIMED_WAITING);
 
-        assertThat(shareOf(thread)).isLessThan(ImportsFirst.QUERIES_SHARE + 0.1);
-        importsFirst.setLacking(false);
+        assertThat(shareOf(thread)).isLessThan(Lack.HEAD.share + 0.1);
+        importsFirst.setLacking(Lack.HEAD, false);
+        loop.submit(() -> {}).get();
+        long sleeps = sleepsOf(thread);
+        shareOf(thread);
+        assertThat(sleepsOf(thread)).isEqualTo(sleeps);
+    }
+
+    @Test
+    void saturatedLoopGivesWayBeforeTheGraceForAChosenBlockEndsAndNotForLong() throws Exception {
+        Thread thread = loop.submit(Thread::currentThread).get();
+        loop.scheduleWithFixedDelay(ImportsFirstTest::work, 0, 1, TimeUnit.NANOSECONDS);
+
+        importsFirst.setLacking(Lack.TIP, true);
+
+        assertThat(shareOf(thread)).isLessThan(0.4);
         loop.submit(() -> {}).get();
         long sleeps = sleepsOf(thread);
         shareOf(thread);
