@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.LedgerView;
+import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
 import tipfleet.ingest.publish.RefusedException;
 import tipfleet.ingest.publish.StreamPublisher;
@@ -53,8 +56,10 @@ import tipfleet.protocol.ledger.Amount;
 import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.Bytes;
 import tipfleet.protocol.ledger.Hash;
+import tipfleet.runtime.net.ApiCall;
 import tipfleet.runtime.net.ApiClient;
 import tipfleet.runtime.net.ApiException;
+import tipfleet.runtime.net.ApiServer;
 import tipfleet.runtime.net.Credentials;
 import tipfleet.runtime.net.Network;
 import tipfleet.runtime.net.Ports;
@@ -330,6 +335,46 @@ class FeedNodeTest {
         }
 
         assertThat(client.ledger().head()).isEqualTo(rival.getLast().header());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStreamGoesOnThoughAFeedsViewLacksItsLastBlock(boolean forks) throws Exception {
+        Block second = blocks.child(first, 1);
+        Block next = blocks.child(forks ? first : second, 1);
+        LedgerView old = client.ledger();
+        AtomicInteger oldViews = new AtomicInteger(4);
+        try (ApiServer lagging = ApiServer.bindInternal(network, 0)) {
+            lagging.route(
+                            "GET",
+                            "/v1/ledger",
+                            call -> call.respondJson(200, oldViews.getAndDecrement() > 0 ? old : client.ledger()))
+                    .route("POST", "/v1/blocks", this::passOn)
+                    .start();
+            FeedClient viaLagging = new FeedClient(api, api.uri(lagging.endpoint(), ""), Duration.ZERO);
+
+            try (StreamPublisher stream = new StreamPublisher(viaLagging, false, _ -> {})) {
+                stream.publish(second);
+                stream.publish(next);
+                stream.finishBranch();
+            }
+        }
+
+        assertThat(client.ledger().head()).isEqualTo(next.header());
+    }
+
+    @Test
+    void aStreamReplacesNoHeadThatItHasNotPassed() throws Exception {
+        client.publish(blocks.child(first, 1));
+        Block newer = blocks.child(first, 1);
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            stream.publish(blocks.child(first, 1));
+            client.publish(newer);
+
+            assertRefused(stream::finishBranch, 409, "head_moved");
+        }
+
+        assertThat(client.ledger().head()).isEqualTo(newer.header());
     }
 
     @Test
@@ -803,6 +848,14 @@ class FeedNodeTest {
         coordinator.goBackTo(term, old);
         await().atMost(EVENTUALLY).until(() -> coordinator.links() > links);
         return second;
+    }
+
+    private void passOn(ApiCall post) throws IOException, InterruptedException {
+        try {
+            post.respondJson(202, client.publishJson(post.body().readAllBytes(), PostQuery.of(post)));
+        } catch (RefusedException e) {
+            throw new ApiException(e.status(), e.code(), e.getMessage());
+        }
     }
 
     private String archiveKey(Hash block) {

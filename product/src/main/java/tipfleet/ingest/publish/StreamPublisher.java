@@ -2,8 +2,9 @@ package tipfleet.ingest.publish;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,16 @@ import tipfleet.storage.blockjson.BlockJson;
  * back until it is known whether it is the last. A branch that is too long to stage ends when it has become the head.
  */
 public final class StreamPublisher implements AutoCloseable {
+    /** The pauses between so many views add up to 1.4 s, and a feed that has not heard its leader for 0.9 s gives none. */
+    private static final int MAX_VIEWS = 8;
+
+    private static final Duration VIEW_PAUSE = Duration.ofMillis(50);
+
+    /** Far more than a branch and the lag of a view. */
+    private static final int MAX_PASSED = 1_024;
+
     /** @param replaces the head when it began */
-    private record Branch(BranchPoster poster, @Nullable BlockHeader replaces, Set<Hash> hashes) {}
+    private record Branch(BranchPoster poster, @Nullable BlockHeader replaces) {}
 
     private record Held(BlockHeader header, Bytes json, Branch branch) {}
 
@@ -33,6 +42,7 @@ public final class StreamPublisher implements AutoCloseable {
     private final Consumer<Receipt> receipts;
     private final KeptPosts kept = KeptPosts.withinThisMachinesRoom();
     private final Reposter reposter;
+    private final SequencedSet<Hash> passed = new LinkedHashSet<>();
     private @Nullable Held held;
     private byte[] lastJson = new byte[0];
 
@@ -65,6 +75,7 @@ public final class StreamPublisher implements AutoCloseable {
             return;
         }
         finishBranch();
+        pass(block.parent());
         LedgerView ledger = client.ledger();
         kept.noteServed(ledger);
         Finality marks = new Finality(null, null, stateFrom);
@@ -78,7 +89,7 @@ public final class StreamPublisher implements AutoCloseable {
         }
         BlockHeader head = ledger.head();
         BranchPoster poster = new BranchPoster(new Placement(false, head == null ? null : head.hash(), marks));
-        held = new Held(block.header(), Bytes.wrap(lastJson), new Branch(poster, head, new HashSet<>()));
+        held = new Held(block.header(), Bytes.wrap(lastJson), new Branch(poster, head));
         if (head == null || head.hash().equals(block.parent())) {
             finishBranch();
         }
@@ -110,23 +121,38 @@ public final class StreamPublisher implements AutoCloseable {
         kept.close();
     }
 
-    /** Another publisher of the same ledger may have moved the head along this very branch. */
+    /**
+     * The head may be another than was read: a feed's view may lag, and another publisher of the same ledger may have moved it. If it
+     * is a block that this stream has passed, this one comes after it all the same.
+     */
     private Receipt post(Held block, Placement placement) throws IOException, InterruptedException {
-        block.branch().hashes().add(block.header().hash());
-        try {
-            return post(block.header(), block.json().array(), placement);
-        } catch (RefusedException e) {
-            BlockHeader head = e.code().equals("head_moved") ? client.ledger().head() : null;
-            if (head == null
-                    || head.hash().equals(placement.after())
-                    || !block.branch().hashes().contains(head.hash())) {
-                throw e;
+        Placement tried = placement;
+        for (int views = 0; ; views++) {
+            try {
+                return post(block.header(), block.json().array(), tried);
+            } catch (RefusedException e) {
+                if (!e.code().equals("head_moved") || views == MAX_VIEWS) {
+                    throw e;
+                }
+                Thread.sleep(VIEW_PAUSE.multipliedBy(views));
+                BlockHeader head = client.ledger().head();
+                if (head != null && !head.hash().equals(tried.after()) && !passed.contains(head.hash())) {
+                    throw e;
+                }
+                tried = head == null ? tried : tried.onlyAfter(head.hash());
             }
-            return post(block, placement.onlyAfter(head.hash()));
+        }
+    }
+
+    private void pass(Hash block) {
+        passed.addLast(block);
+        if (passed.size() > MAX_PASSED) {
+            passed.removeFirst();
         }
     }
 
     private Receipt post(BlockHeader block, byte[] json, Placement placement) throws IOException, InterruptedException {
+        pass(block.hash());
         kept.keep(block, json);
         return client.publishInEitherForm(json, new PostQuery(placement, false));
     }
