@@ -86,9 +86,17 @@ final class Volumes {
     /** From now on nothing reaches the disk, and what was not synced is lost. */
     void cutPower(Path data) throws IOException {
         try (Arena arena = Arena.ofConfined();
-                DeviceFile root = new DeviceFile(data, DeviceFile.READ_ONLY)) {
+                DeviceFile root = new DeviceFile(ownVolume(data), DeviceFile.READ_ONLY)) {
             root.control(EXT4_IOC_SHUTDOWN, arena.allocateFrom(ValueLayout.JAVA_INT, EXT4_GOING_FLAGS_NOLOGFLUSH));
         }
+    }
+
+    /** On a plain folder, the shutdown would stop the machine's own file system. */
+    static Path ownVolume(Path data) throws IOException {
+        if (Files.getAttribute(data, "unix:dev").equals(Files.getAttribute(data.resolve(".."), "unix:dev"))) {
+            throw new IOException(data + " is not a volume of its own");
+        }
+        return data;
     }
 
     /** Mounts the disk afresh, replaying its journal. The node must be dead. */

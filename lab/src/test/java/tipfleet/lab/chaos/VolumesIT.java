@@ -1,6 +1,7 @@
 package tipfleet.lab.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -24,6 +25,11 @@ class VolumesIT {
         assumeTrue(Sandbox.isRoot(), "loop devices need root");
 
         assertThat(inSandbox("power-loss")).isEqualTo("[synced]");
+    }
+
+    @Test
+    void aPlainFolderIsNeverTakenForAVolumeThatMayLosePower() {
+        assertThatThrownBy(() -> Volumes.ownVolume(directory)).hasMessageEndingWith("is not a volume of its own");
     }
 
     @Test
