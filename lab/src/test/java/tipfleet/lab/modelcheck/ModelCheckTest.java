@@ -61,6 +61,12 @@ class ModelCheckTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void oldHostsAfterARestore(RestoresModel.Flaw flaw) {
+        check("restores, " + flaw, flaw == RestoresModel.Flaw.NONE, new RestoresModel(flaw, FULL ? 6 : 5));
+    }
+
     @Nested
     class Leases {
         private static final int TICKS = FULL ? 2 : 1;
