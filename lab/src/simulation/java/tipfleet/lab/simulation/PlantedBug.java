@@ -109,10 +109,10 @@ enum PlantedBug {
             replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()")),
     CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { writeRecord(now); }", "")),
     FOUNDER_IGNORES_THE_RECORD(
-            "P2", RestoreTrial.OnRealRaft.class, founding("consider(found.record(),", "consider(null,")),
-    FOUNDER_IGNORES_THE_REPLICAS("P2", RecoveryScenario.MissedByTheArchive.class, founding("newestChain = chain;", "")),
+            "P2", RestoreTrial.OnRealRaft.class, candidates("if (found != null)", "if (false)")),
+    FOUNDER_IGNORES_THE_REPLICAS("P2", RecoveryScenario.MissedByTheArchive.class, founding("candidates.addChain(chain);", "")),
     FOUNDER_IGNORES_OTHER_LOGS(
-            "P2", RecoveryScenario.MissedByTheArchive.class, founding("consider(stopped.state(),", "consider(null,")),
+            "P2", RecoveryScenario.MissedByTheArchive.class, founding("addLog(peer, stopped.state(),", "addLog(peer, null,")),
     MAJORITY_STANDS_IN_FOR_THE_ARCHIVE(
             "P2", RecoveryScenario.MissedByTheArchive.class, founding("|| !silentMembers().isEmpty() ||", "||")),
     GENERATION_NUMBER_USED_AGAIN("P2", RecoveryScenario.class, founding("taken >= generation.number()", "false")),
@@ -167,6 +167,10 @@ enum PlantedBug {
 
     private static Edit founding(String code, String replacement) {
         return new Edit("coordinator.raft.Founding", code, replacement);
+    }
+
+    private static Edit candidates(String code, String replacement) {
+        return new Edit("coordinator.raft.Candidates", code, replacement);
     }
 
     private static Edit poll(String className, String code, String replacement) {

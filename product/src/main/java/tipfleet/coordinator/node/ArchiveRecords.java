@@ -88,6 +88,19 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     @Override
+    public CompletableFuture<Optional<Checkpoint>> newestSoundRecord() {
+        return call(() -> {
+            for (StoredObject object : archive.list(ArchiveKeys.RECORDS, null, RECORDS_KEPT, TIMEOUT)) {
+                Optional<Stored> stored = read(archive, object.key());
+                if (stored.isPresent()) {
+                    return stored.map(Stored::record);
+                }
+            }
+            return Optional.empty();
+        });
+    }
+
+    @Override
     public CompletableFuture<?> writeClaim(Generation claim) {
         return call(() -> {
             beforeClaim.require();
@@ -128,15 +141,18 @@ public final class ArchiveRecords implements RecoveryArchive {
             return null;
         }
         String key = newest.getFirst().key();
+        return read(archive, key).orElseThrow(() -> new DamagedRecordException(key));
+    }
+
+    private static Optional<Stored> read(ObjectStore archive, String key) throws IOException {
         byte[] content = archive.get(key, TIMEOUT).orElse(new byte[0]);
         List<byte[]> frames = ChecksummedFrames.scan(content).payloads();
         Checkpoint record = frames.size() == 2 && Arrays.equals(frames.getFirst(), RECORD_FORMAT)
                 ? CODEC.decode(frames.getLast())
                 : null;
-        if (record == null || !key(record.position()).equals(key)) {
-            throw new DamagedRecordException(key);
-        }
-        return new Stored(key, Bytes.wrap(content), record);
+        return Optional.ofNullable(record)
+                .filter(found -> key(found.position()).equals(key))
+                .map(found -> new Stored(key, Bytes.wrap(content), found));
     }
 
     private static Chain chainOf(Checkpoint record) {

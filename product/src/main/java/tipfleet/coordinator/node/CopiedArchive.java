@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.protocol.chain.GenerationStart;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -40,13 +41,11 @@ final class CopiedArchive {
         long sealed =
                 later.size() == catalogs.size() ? 0 : catalogs.get(later.size()).settledCount();
         try {
-            if (!founder.heardReplica()) {
-                // The later catalogs are about to go, so their runs do not count.
-                new ArchivedLog(archive, seed).requirePagesFrom(sealed);
-            }
+            // The later catalogs are about to go, so their runs do not count.
+            new ArchivedLog(archive, seed).requirePagesFrom(Math.max(sealed, heldByReplicas(seed, founder)));
         } catch (LogGapException e) {
             return Optional.of(
-                    e.getMessage() + ", so no replica could start from it. Start a replica that has its folder, or"
+                    e.getMessage() + ", so no replica could start from it. Start a replica whose folder has those entries, or"
                             + " copy the archive again as the manual says");
         }
         for (ArchivedCatalogs.Listed catalog : later) {
@@ -54,5 +53,16 @@ final class CopiedArchive {
             archive.delete(catalog.key(), TIMEOUT);
         }
         return Optional.empty();
+    }
+
+    /** How many of the seed's settled entries a replica that answered can supply. */
+    private static long heldByReplicas(Chain seed, Founder founder) {
+        return founder.replicasChains().stream()
+                .map(StateEncoding::chain)
+                .mapToLong(chain -> Math.min(
+                        chain.settledCount(),
+                        GenerationStart.sharedEntries(chain, seed).orElse(Long.MAX_VALUE)))
+                .max()
+                .orElse(0);
     }
 }

@@ -61,7 +61,7 @@ public final class Replication {
     }
 
     public void chainOffered(long term, Chain chain) {
-        member.offer(new ReplicaChain(term, chain.version(), StateEncoding.encode(chain)));
+        member.offer(new ReplicaChain(term, chain.version(), chain.restores(), StateEncoding.encode(chain)));
     }
 
     /**

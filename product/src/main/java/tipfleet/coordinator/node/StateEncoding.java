@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import java.util.List;
 import tipfleet.coordinator.raft.LogImage;
 import tipfleet.coordinator.raft.StateFunctions;
 import tipfleet.protocol.chain.Chain;
@@ -31,6 +32,10 @@ final class StateEncoding implements StateFunctions {
         return COMMANDS.decode(bytes.array());
     }
 
+    static Chain chain(Bytes bytes) {
+        return CHAINS.decode(bytes.array());
+    }
+
     static Snapshot snapshot(Bytes bytes) {
         return SNAPSHOTS.decode(bytes.array());
     }
@@ -50,6 +55,17 @@ final class StateEncoding implements StateFunctions {
 
     @Override
     public Bytes withChain(Bytes state, Bytes chain) {
-        return encode(snapshot(state).withChain(CHAINS.decode(chain.array())));
+        return encode(snapshot(state).withChain(chain(chain)));
+    }
+
+    @Override
+    public List<Long> restores(Bytes state) {
+        return snapshot(state).chain().restores();
+    }
+
+    @Override
+    public Bytes restored(Bytes state, long id) {
+        Snapshot snapshot = snapshot(state);
+        return encode(snapshot.withChain(snapshot.chain().restoredBy(id)));
     }
 }

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tipfleet.coordinator.raft.LogImage.Position;
 import tipfleet.coordinator.raft.MicroRaftModels.Batch;
@@ -41,13 +40,13 @@ final class Consensus implements Transport, StateMachine {
     private final PeerSender sender;
     private final LogStateMachine machine;
     private final LogListener listener;
-    private final RecoveryArchive archive;
+    private final MemberContext member;
     private final MicroRaftModels models;
     private final RaftTime time;
     private final RaftNode node;
     private final TaskThread thread;
     private final Consumer<IOException> onDiskFailure;
-    private final IntConsumer onOutbid;
+    private final StateRecorder.Successor successor;
     private final Probes probes;
     private final VoteCounter votes;
     private final VoteBackoff voteBackoff;
@@ -65,14 +64,14 @@ final class Consensus implements Transport, StateMachine {
      */
     private @Nullable Position awaited;
 
-    /** @param onOutbid is told that the archive has this higher claim, so the generation must start no more tips */
     Consensus(
             MemberContext member,
             Generation generation,
             DurableLog log,
             Consumer<IOException> onDiskFailure,
-            IntConsumer onOutbid) {
-        this.onOutbid = onOutbid;
+            StateRecorder.Successor successor) {
+        this.member = member;
+        this.successor = successor;
         Random random = member.host().random();
         this.onDiskFailure = onDiskFailure;
         this.group = member.group();
@@ -81,14 +80,13 @@ final class Consensus implements Transport, StateMachine {
         this.sender = member.sender();
         this.machine = member.machine();
         this.listener = member.listener();
-        this.archive = member.host().archive();
         this.thread = member.host().logThread();
         this.probes = new Probes(member, generation);
         this.votes = new VoteCounter(member.numbers());
         this.voteBackoff = new VoteBackoff(group.self(), member.roundTrips());
         this.awaited = log.end();
         this.models = new MicroRaftModels(group);
-        this.time = new RaftTime(thread, random, log::syncNanos, member.roundTrips()::quorumNanos);
+        this.time = new RaftTime(thread, group.seats().indexOf(group.self()), random, log::syncNanos, member.roundTrips()::quorumNanos);
         this.node = RaftNode.newBuilder()
                 .setGroupId(MicroRaftModels.GROUP_ID)
                 .setRestoredState(models.restored(log.term(), log.vote(), log.image()))
@@ -267,7 +265,7 @@ final class Consensus implements Transport, StateMachine {
         long term = Terms.of(generation.number(), term());
         leadership = new Leadership(term(), node, listener::failed);
         records = new StateRecorder(
-                archive, thread, this::committed, number -> listener.recordWritten(term, number), onOutbid);
+                member, generation, this::committed, number -> listener.recordWritten(term, number), successor);
         syncs = new SyncCounter(group, number -> listener.syncedEverywhere(term, number));
         listener.elected(term);
     }

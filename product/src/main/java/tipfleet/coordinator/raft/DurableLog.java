@@ -29,7 +29,7 @@ final class DurableLog {
     private static final Codec<Change> CODEC = new Codec<>(Change.class);
 
     /** Each generation's log begins with its seed, as a snapshot here. Its first leader has the next term. */
-    private static final Position SEED = new Position(1, 1);
+    static final Position SEED = new Position(1, 1);
 
     /**
      * Sets the term and vote, then replaces every entry above {@code keptIndex}.

@@ -1,5 +1,9 @@
 package tipfleet.coordinator.raft;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tipfleet.coordinator.raft.Candidates.Offer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,7 +18,6 @@ import tipfleet.coordinator.raft.PeerMessage.Seed;
 import tipfleet.coordinator.raft.PeerMessage.Stopped;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
-import tipfleet.protocol.Terms;
 
 /**
  * One attempt to found a generation. Owned by the log's thread.
@@ -22,11 +25,13 @@ import tipfleet.protocol.Terms;
  * <ol>
  *   <li>The founder <em>claims</em> a number at every member. A member that accepts stores the
  *       number, stops Raft, and answers with its state and a new nonce.
- *   <li>Once a majority has stopped, it stores the claim in the archive. That ends any lower generation, so a claim
- *       that most members ignore must not get there. The other members and the replicas get two seconds to send their states.
+ *   <li>Once a majority has stopped, it reads the newest record, which tells what a restore has {@linkplain Candidates left}.
+ *       If a log still counts, it stores the claim in the archive. That ends any lower generation, so no claim of too few members
+ *       or of left ones may get there. The other members and the replicas get two seconds to send their states.
  *   <li>Then the founder lists the archive. Any earlier would be too early: the old generation could record and serve
  *       another tip before it stopped, and the members that knew it could then go back to old disks.
  *   <li>The newest state of all is the <em>seed</em>. It is used once the archive's sealed history has been found to fit it.
+ *   <li>A restore adds its id to the seed, and records that before anyone runs on it.
  * </ol>
  *
  * <p>Without the archive, every member must answer, and then answer again with the same nonce. Otherwise C could
@@ -46,6 +51,9 @@ final class Founding {
 
     private static final long ARCHIVE_RETRY_NANOS = MILLISECONDS.toNanos(500);
 
+    private static final String LEFT = "the fleet has been restored since these nodes last ran. If it runs on other hosts, turn"
+            + " these off. If these are to take over, run `tipfleet restore`";
+
     sealed interface Progress {}
 
     record Pending() implements Progress {}
@@ -58,16 +66,15 @@ final class Founding {
 
     record Abandoned(String reason) implements Progress {}
 
-    private record Answer(long startNumber, long nonce, boolean blank, boolean repeated) {}
+    private record Answer(long startNumber, long nonce, boolean repeated) {}
 
     private final MemberContext member;
     private final Generation generation;
     private final long begunNanos;
     private final Runnable onArchiveReply;
     private final Map<String, Answer> answers = new HashMap<>();
-    private Checkpoint newest;
-    private String source;
-    private @Nullable ReplicaChain newestChain;
+    private final Candidates candidates;
+    private LogPosition chainsAskedAfter = LogPosition.START;
     private OptionalLong majorityAtNanos = OptionalLong.empty();
     private boolean askingAgain;
     private boolean contradicted;
@@ -78,7 +85,7 @@ final class Founding {
     private @Nullable Listing listing;
     private @Nullable Progress admission;
     private @Nullable String archiveTrouble;
-    private boolean lookedWithoutClaim;
+    private boolean looked;
     private long aloneWithoutArchiveSinceNanos;
 
     /** @param own the founder's own answer, for which it has stored the claim */
@@ -89,9 +96,9 @@ final class Founding {
         this.archiveRetryAtNanos = begunNanos;
         this.aloneWithoutArchiveSinceNanos = begunNanos;
         this.onArchiveReply = onArchiveReply;
-        this.newest = ownState;
-        this.source = "the log of " + member.group().self();
-        answers.put(member.group().self(), new Answer(Long.MAX_VALUE, own.nonce(), own.blank(), true));
+        this.candidates = new Candidates(member.states(), member.group());
+        candidates.addLog(member.group().self(), ownState, own.blank());
+        answers.put(member.group().self(), new Answer(Long.MAX_VALUE, own.nonce(), true));
     }
 
     Generation generation() {
@@ -100,9 +107,13 @@ final class Founding {
 
     /** Asks for whatever is still missing. Called on every tick, since any message may be lost. */
     void ask() {
-        member.sender().broadcast(new Claim(generation, askingAgain, newest.position()));
+        for (String peer : member.group().peers()) {
+            member.sender().send(peer, new Claim(generation, askingAgain, candidates.positionOf(peer)));
+        }
         if (majorityAtNanos.isPresent()) {
-            member.listener().askForChains(newestTerm(), member.states().chainVersion(newest.state()));
+            Offer log = candidates.newestLog();
+            chainsAskedAfter = log.position();
+            member.listener().askForChains(log.term(), member.states().chainVersion(log.checkpoint().state()));
         }
     }
 
@@ -113,14 +124,12 @@ final class Founding {
         Answer before = answers.get(peer);
         contradicted |= before != null && before.nonce() != stopped.nonce();
         boolean repeated = stopped.again() || (before != null && before.repeated());
-        answers.put(peer, new Answer(startNumber, stopped.nonce(), stopped.blank(), repeated));
-        consider(stopped.state(), "the log of " + peer);
+        answers.put(peer, new Answer(startNumber, stopped.nonce(), repeated));
+        candidates.addLog(peer, stopped.state(), stopped.blank());
     }
 
     void offered(ReplicaChain chain) {
-        if (newestChain == null || chain.isAfter(newestChain.term(), newestChain.version())) {
-            newestChain = chain;
-        }
+        candidates.addChain(chain);
     }
 
     /** @param restoring an operator allows a founding in which no member has a log */
@@ -134,20 +143,18 @@ final class Founding {
         } else if (now - aloneWithoutArchiveSinceNanos >= YIELD_NANOS) {
             return new Abandoned("another node can use the archive, and this one cannot: " + archiveTrouble);
         }
-        if (majorityAtNanos.isEmpty() && answers.size() >= member.group().majority()) {
+        // Replicas that were asked to beat a log which is left must be asked again.
+        boolean misled = chainsAskedAfter.isAfter(candidates.newestLog().position());
+        if (misled || (majorityAtNanos.isEmpty() && answers.size() >= member.group().majority())) {
             majorityAtNanos = OptionalLong.of(now);
             ask();
         }
         boolean gathered = majorityAtNanos.isPresent() && now - majorityAtNanos.getAsLong() >= GATHER_NANOS;
-        callArchive(gathered, now);
+        callArchive(gathered, restoring, now);
         Progress progress = gathered ? decide(restoring, now) : new Pending();
         long limit =
                 SlowDisks.stretch(majorityAtNanos.isPresent() ? ATTEMPT_NANOS : MAJORITY_PATIENCE_NANOS, syncNanos);
         return progress instanceof Pending && now - begunNanos > limit ? new Abandoned(obstacle()) : progress;
-    }
-
-    boolean hasStoredClaim() {
-        return claimStored;
     }
 
     /** Why its last call to the archive failed, if it did. */
@@ -171,50 +178,63 @@ final class Founding {
     }
 
     private Progress decide(boolean restoring, long now) {
-        int taken = Math.max(
-                Math.max(newest.position().generation(), listing == null ? 0 : listing.highestRival()),
-                newestChain == null ? 0 : Terms.generation(newestChain.term()));
+        if ((looked || claimStored) && candidates.logCount() == 0 && !restoring) {
+            return new Abandoned(candidates.hasLeftLog() ? LEFT : "no node that answered has a log");
+        }
+        int taken = Math.max(candidates.highestGeneration(), listing == null ? 0 : listing.highestRival());
         if (taken >= generation.number()) {
             return new Outbid(taken);
         }
         if (listing == null) {
-            return mayGoOnWithoutArchive(now) ? seed() : new Pending();
+            return mayGoOnWithoutArchive(now) ? seeded(candidates.seed()) : new Pending();
         }
-        if (membersWithLogs() == 0 && !newest.position().isAfter(LogPosition.START) && newestChain == null) {
+        if (candidates.logCount() == 0 && candidates.isEmpty()) {
             return new Abandoned("no node has a log, and the archive has no record");
         }
-        if (membersWithLogs() == 0 && !restoring) {
-            return new Abandoned("no node that answered has a log");
-        }
         // No record covers what release 0.4.0 served, so only all the logs together are sure to.
-        boolean upgrading = newest.position().predatesGenerations();
+        boolean upgrading = candidates.newestLogOrRecord().position().predatesGenerations();
         return upgrading && !silentMembers().isEmpty() ? new Pending() : admitted(restoring, now);
     }
 
     /** The archive may be cut down to the seed, so what arrives after it has been asked does not count. */
     private Progress admitted(boolean restoring, long now) {
         if (admission == null && !archiveBusy && now >= archiveRetryAtNanos) {
-            archiveBusy = true;
-            Seeded seeded = seed();
-            ArchiveCall.then(
-                    member.host().archive().admit(seeded.seed(), new Founder(restoring, newestChain != null)),
-                    member.host().logThread(),
-                    objection -> {
-                        admission = objection.<Progress>map(Abandoned::new).orElse(seeded);
-                        archiveReplied(null);
-                    },
-                    this::archiveFailed);
+            boolean restores = candidates.logCount() == 0;
+            Seeded seeded = seeded(restores ? restored(candidates.seed()) : candidates.seed());
+            call(archive().admit(seeded.seed(), new Founder(restoring, candidates.replicasChains())), objection -> {
+                if (objection.isPresent()) {
+                    admit(new Abandoned(objection.get()));
+                } else if (restores) {
+                    call(
+                            archive().writeRecord(seeded.seed()),
+                            claim -> admit(claim > generation.number() ? new Outbid(claim) : seeded));
+                } else {
+                    admit(seeded);
+                }
+            });
         }
         return admission == null ? new Pending() : admission;
     }
 
+    private void admit(Progress outcome) {
+        admission = outcome;
+        archiveReplied(null);
+    }
+
+    /** Unlike any other seed it takes the new number at once, since its record must outrank all that it leaves. */
+    private Offer restored(Offer seed) {
+        Checkpoint marked = new Checkpoint(
+                LogPosition.seedOf(generation.number()),
+                member.states().restored(seed.checkpoint().state(), generation.id()));
+        return new Offer(marked, member.states().restores(marked.state()), seed.source());
+    }
+
     private boolean mayGoOnWithoutArchive(long now) {
         if (now - begunNanos < ARCHIVE_PATIENCE_NANOS
-                || !(claimStored || lookedWithoutClaim)
-                || archiveTrouble == null
+                                || archiveTrouble == null
                 || !allPeersLackArchive()
                 || !silentMembers().isEmpty()
-                || membersWithLogs() < member.group().majority()) {
+                || !candidates.mostLogsAgree()) {
             return false;
         }
         if (!askingAgain) {
@@ -224,49 +244,44 @@ final class Founding {
         return answers.values().stream().allMatch(Answer::repeated);
     }
 
-    /**
-     * A chain has a term but no index. It is given the lowest position that is sure to be no later than its own, since
-     * a seed that claimed too much could outrank a later tip in the next founding.
-     */
-    private Seeded seed() {
-        ReplicaChain chain = newestChain;
-        if (chain == null || !chain.isAfter(newestTerm(), member.states().chainVersion(newest.state()))) {
-            return seeded(newest, source);
-        }
-        LogPosition position = chain.term() == newestTerm()
-                ? newest.position()
-                : new LogPosition(Terms.generation(chain.term()), Terms.raftTerm(chain.term()), 1);
-        Checkpoint seed = new Checkpoint(position, member.states().withChain(newest.state(), chain.chain()));
-        return seeded(seed, "a replica's chain");
-    }
-
-    private Seeded seeded(Checkpoint seed, String from) {
+    private Seeded seeded(Offer seed) {
         Map<String, Seed> invitations = new TreeMap<>();
-        answers.forEach((name, answer) -> invitations.put(name, new Seed(generation, answer.nonce(), seed)));
+        answers.forEach(
+                (name, answer) -> invitations.put(name, new Seed(generation, answer.nonce(), seed.checkpoint())));
         invitations.remove(member.group().self());
-        return new Seeded(seed, from, invitations);
+        return new Seeded(seed.checkpoint(), seed.source(), invitations);
     }
 
-    private void callArchive(boolean gathered, long now) {
+    /** An archive that is full or read-only takes no claim, but what the look finds there still counts. */
+    private void callArchive(boolean gathered, boolean restoring, long now) {
         if (majorityAtNanos.isEmpty() || archiveBusy || listing != null || now < archiveRetryAtNanos) {
             return;
         }
-        RecoveryArchive archive = member.host().archive();
-        TaskThread thread = member.host().logThread();
-        if (!claimStored && gathered && archiveTrouble != null && !lookedWithoutClaim) {
-            archiveBusy = true;
-            ArchiveCall.then(
-                    archive.list(generation, newest.position()),
-                    thread,
-                    found -> looked(found.record()),
-                    _ -> looked(null));
-        } else if (!claimStored) {
-            archiveBusy = true;
-            ArchiveCall.then(archive.writeClaim(generation), thread, _ -> claimWritten(), this::archiveFailed);
-        } else if (gathered) {
-            archiveBusy = true;
-            ArchiveCall.then(archive.list(generation, newest.position()), thread, this::listed, this::archiveFailed);
+        if (claimStored) {
+            if (gathered) {
+                call(archive().list(generation, candidates.recordPosition()), this::listed);
+            }
+        } else if (!looked) {
+            call(archive().newestSoundRecord(), this::looked);
+        } else if (restoring || candidates.logCount() > 0) {
+            looked = false;
+            call(archive().writeClaim(generation), _ -> claimWritten());
         }
+    }
+
+    private <T> void call(CompletableFuture<T> call, Consumer<T> onSuccess) {
+        archiveBusy = true;
+        ArchiveCall.then(call, member.host().logThread(), onSuccess, this::archiveFailed);
+    }
+
+    private RecoveryArchive archive() {
+        return member.host().archive();
+    }
+
+    private void looked(Optional<Checkpoint> record) {
+        looked = true;
+        record.ifPresent(candidates::addRecord);
+        archiveReplied(archiveTrouble);
     }
 
     private void claimWritten() {
@@ -274,16 +289,9 @@ final class Founding {
         archiveReplied(null);
     }
 
-    /** An archive that is full or read-only takes no claim, but its record may still be newer than every disk. */
-    private void looked(@Nullable Checkpoint record) {
-        lookedWithoutClaim = true;
-        consider(record, "the archive's record");
-        archiveReplied(archiveTrouble);
-    }
-
     private void listed(Listing found) {
         listing = found;
-        consider(found.record(), "the archive's record");
+        candidates.addRecord(found.record());
         archiveReplied(null);
     }
 
@@ -296,13 +304,6 @@ final class Founding {
         archiveBusy = false;
         archiveTrouble = trouble;
         onArchiveReply.run();
-    }
-
-    private void consider(@Nullable Checkpoint offered, String from) {
-        if (offered != null && offered.position().isAfter(newest.position())) {
-            newest = offered;
-            source = from;
-        }
     }
 
     /** Then that peer must found, since every disk may be older than the archive's record. */
@@ -319,18 +320,10 @@ final class Founding {
                 .allMatch(peer -> peer != null && !peer.reachesArchive() && !peer.owesArchiveTry());
     }
 
-    private long newestTerm() {
-        return Terms.of(newest.position().generation(), newest.position().term());
-    }
-
     private boolean allAnswersAreCurrent() {
         return answers.entrySet().stream()
                 .allMatch(answer -> member.numbers()
                         .isCurrent(answer.getKey(), answer.getValue().startNumber()));
-    }
-
-    private long membersWithLogs() {
-        return answers.values().stream().filter(answer -> !answer.blank()).count();
     }
 
     private List<String> silentMembers() {

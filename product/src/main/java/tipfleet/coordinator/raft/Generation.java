@@ -19,14 +19,21 @@ public record Generation(int number, long id) {
     /** In the year 2083. A later date is taken for a mistake, which leaves room to count on. */
     private static final long LAST_SECOND = 2_000_000_000;
 
+    /** Founders that collide take numbers a little ahead of the date. Beyond this, the date or some earlier one is wrong. */
+    private static final int SECONDS_AHEAD = 60;
+
+    private static final int WIDEST_LEAP = 1 << 16;
+
     /**
-     * A number above the highest that is known, and no lower than the date in seconds. A founding takes over a second, so
-     * numbers do not run ahead of the date. Say generation 6 is lost with the archive, whose copy knows only of 3. If the
-     * restore took 4, a disk of 6 could return and outrank every tip served since.
+     * A number above the highest that is known, and no lower than the date in seconds. Disks and the archive may have gone back, so
+     * the next number may have been used, and a replica would then take one generation's chain for another's.
+     *
+     * @param leap a random number, which stands in for a date that is behind
      */
-    static int numberAbove(int highest, Instant now) {
+    static int numberAbove(int highest, Instant now, int leap) {
         long date = now.getEpochSecond() - FIRST_SECOND;
-        return Math.toIntExact(Math.max(highest + 1L, date > LAST_SECOND ? 0 : date));
+        boolean usable = date <= LAST_SECOND && date + SECONDS_AHEAD > highest;
+        return Math.toIntExact(usable ? Math.max(highest + 1L, date) : highest + 1L + Math.floorMod(leap, WIDEST_LEAP));
     }
 
     boolean isAfter(Generation other) {

@@ -13,6 +13,11 @@ public record LogPosition(int generation, int term, long index) {
             .thenComparingInt(LogPosition::term)
             .thenComparingLong(LogPosition::index);
 
+    /** Below every entry of that generation. */
+    static LogPosition seedOf(int generation) {
+        return new LogPosition(generation, DurableLog.SEED.term(), DurableLog.SEED.index());
+    }
+
     public boolean isAfter(LogPosition other) {
         return ORDER.compare(this, other) > 0;
     }

@@ -51,6 +51,7 @@ final class MemberLifecycle {
     private StartNumbers announcedNumbers = StartNumbers.NONE;
     private long rewriteAtNanos;
     private long restoreUntilNanos = Long.MIN_VALUE;
+    private int timesOutranked;
     private boolean hasRun;
     private boolean replaced;
     private volatile @Nullable Consensus consensus;
@@ -130,6 +131,7 @@ final class MemberLifecycle {
 
     /** Answers that a founding has gathered may be from the seat's old process. */
     void seatMoved() {
+        member.peers().seatMoved(member.nanos());
         if (recovery != null) {
             recovery.abandon("a node has been replaced");
         }
@@ -225,13 +227,14 @@ final class MemberLifecycle {
         recovery = null;
         obstacle = null;
         hasRun = true;
+        restoreUntilNanos = Long.MIN_VALUE;
         invitations = entrance.invitations();
         Consensus running = new Consensus(
                 member,
                 entrance.generation(),
                 log,
                 this::stepAside,
-                claim -> foundAbove(claim, "the archive has a claim of generation " + claim));
+                this::foundAbove);
         running.start();
         consensus = running;
         invitations.forEach(member.sender()::send);
@@ -257,11 +260,12 @@ final class MemberLifecycle {
 
     /**
      * A process that has never voted can become the later one, as can one that an operator has given the seat: its
-     * predecessor's host has merely booted again. Any other may have been replaced for good reason.
+     * predecessor's host has merely booted again. So can one of a restored fleet, once for each disk of the lost history that may
+     * return: the restore has forgotten the numbers that those disks know. Any other may have been replaced for good reason.
      */
     private void outranked() {
         stop();
-        if (!hasRun || member.host().holdsMovedSeat().getAsBoolean()) {
+        if (!hasRun || member.host().holdsMovedSeat().getAsBoolean() || mayBeByALostDisk()) {
             member.numbers().takeNewNumber();
             recovery = diskTrouble == null ? newRecovery() : null;
             return;
@@ -274,6 +278,12 @@ final class MemberLifecycle {
             LOG.warn("cannot mark the log as replaced, so do not start this node again: {}", e.toString());
         }
         member.listener().replaced();
+    }
+
+    private boolean mayBeByALostDisk() {
+        StateFunctions states = member.states();
+        return ++timesOutranked < member.group().majority()
+                && !states.restores(states.replay(log.image())).isEmpty();
     }
 
     private void stepAside(IOException cause) {

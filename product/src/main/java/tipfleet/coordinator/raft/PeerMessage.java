@@ -39,7 +39,7 @@ public sealed interface PeerMessage {
      * A founder asks the receiver to stop for a new generation.
      *
      * @param again every member has answered, and the founder wants to know that each is still stopped
-     * @param have the position of the newest state that the founder has so far
+     * @param have the position of the receiver's state, once the founder has it
      */
     record Claim(Generation generation, boolean again, LogPosition have) implements PeerMessage {}
 
@@ -47,7 +47,7 @@ public sealed interface PeerMessage {
      * The answer to a claim.
      *
      * @param blank the sender's log was missing or damaged
-     * @param state null unless it is newer than the founder's
+     * @param state null unless it is after the position in the claim
      */
     record Stopped(
             Generation generation,

@@ -19,6 +19,7 @@ final class PeerWatch {
     private record Heard(MemberStatus status, long atNanos) {}
 
     private final Map<String, Heard> peers = new TreeMap<>();
+    private long movedAtNanos = Long.MIN_VALUE;
 
     synchronized void heard(String peer, MemberStatus status, long nowNanos) {
         peers.put(peer, new Heard(status, nowNanos));
@@ -30,6 +31,15 @@ final class PeerWatch {
                 .mapToLong(heard -> heard.status().slowestSyncNanos())
                 .max()
                 .orElse(0);
+    }
+
+    synchronized void seatMoved(long nowNanos) {
+        movedAtNanos = nowNanos;
+    }
+
+    /** What was heard before may have come from a host that is replaced. */
+    synchronized long heardSinceLastMove() {
+        return peers.values().stream().filter(heard -> heard.atNanos() > movedAtNanos).count();
     }
 
     synchronized void lost(String peer) {

@@ -36,6 +36,7 @@ final class RaftTime implements RaftNodeExecutor {
     private static final int MOST_ELECTION_DOUBLINGS = 4;
 
     private final TaskThread thread;
+    private final int seat;
     private final RandomGenerator random;
     private final LongSupplier syncNanos;
     private final LongSupplier roundTripNanos;
@@ -47,7 +48,9 @@ final class RaftTime implements RaftNodeExecutor {
     private int electionsWithoutLeader;
     private boolean stopped;
 
-    RaftTime(TaskThread thread, RandomGenerator random, LongSupplier syncNanos, LongSupplier roundTripNanos) {
+    /** @param seat this member's place among the seats, from 0 */
+    RaftTime(TaskThread thread, int seat, RandomGenerator random, LongSupplier syncNanos, LongSupplier roundTripNanos) {
+        this.seat = seat;
         this.roundTripNanos = roundTripNanos;
         this.syncNanos = syncNanos;
         this.thread = thread;
@@ -113,7 +116,10 @@ final class RaftTime implements RaftNodeExecutor {
         }
     }
 
-    /** A vote takes the voter an fsync, so a fixed timeout would never let slow disks elect anyone. */
+    /**
+     * A vote takes the voter an fsync, so a fixed timeout would never let slow disks elect anyone. Candidates that stand within
+     * one fsync of each other split the vote, so each seat waits two more than the one before.
+     */
     private void scheduleNextElection(Runnable task) {
         long election = ++elections;
         long least = 2 * syncNanos.getAsLong()
@@ -125,7 +131,7 @@ final class RaftTime implements RaftNodeExecutor {
                         run(task);
                     }
                 },
-                random.nextLong(least, 2 * least));
+                random.nextLong(least, 2 * least) + 2L * seat * syncNanos.getAsLong());
     }
 
     private void run(Runnable task) {

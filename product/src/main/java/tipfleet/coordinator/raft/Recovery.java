@@ -53,11 +53,8 @@ final class Recovery {
     private @Nullable Seed seed;
     private int highestNumberHeard;
 
-    /**
-     * Only then is a number drawn from the date. A generation that is founded without the archive fences nobody, so it must not
-     * outrank one that a restore has begun elsewhere.
-     */
-    private boolean archiveHasAnswered;
+    /** A founding may fail for weeks, and leaps at every attempt would use the numbers up. */
+    private boolean hasLeapt;
 
     private @Nullable String lastFailure;
     private @Nullable String lastArchiveTrouble;
@@ -113,6 +110,7 @@ final class Recovery {
     /** Begins a founding at once. */
     void claimAbove(int number) throws IOException {
         highestNumberHeard = Math.max(highestNumberHeard, number);
+        hasLeapt = false;
         claim();
     }
 
@@ -123,7 +121,6 @@ final class Recovery {
                     "it could not found generation " + founding.generation().number() + ": " + reason;
             LOG.warn("{}", lastFailure);
             lastArchiveTrouble = founding.archiveTrouble();
-            archiveHasAnswered = false;
             founding = null;
             timer.holdOffUntil(member.nanos() + TURN_OF_OTHERS_NANOS);
         }
@@ -163,13 +160,6 @@ final class Recovery {
 
     private Optional<Entrance> advance(Founding attempt) throws IOException {
         Generation generation = attempt.generation();
-        if (!archiveHasAnswered && attempt.hasStoredClaim()) {
-            archiveHasAnswered = true;
-            if (numberAbove(0) > generation.number()) {
-                claim();
-                return Optional.empty();
-            }
-        }
         switch (attempt.advance(restoring.getAsBoolean(), syncNanos())) {
             case Founding.Pending _ -> {}
             case Founding.Outbid(int number) -> claimAbove(number);
@@ -187,7 +177,9 @@ final class Recovery {
         int highest =
                 heard().values().stream().mapToInt(MemberStatus::claim).max().orElse(0);
         int known = Math.max(Math.max(highest, highestNumberHeard), log.claim());
-        int number = archiveHasAnswered ? numberAbove(known) : known + 1;
+        int leap = hasLeapt ? 0 : member.host().random().nextInt();
+        int number = Generation.numberAbove(known, member.host().calendar().instant(), leap);
+        hasLeapt = true;
         Generation generation = new Generation(number, member.host().random().nextLong());
         stopFor(generation);
         LOG.info("claiming generation {}", number);
@@ -196,14 +188,9 @@ final class Recovery {
         founding.ask();
     }
 
-    private int numberAbove(int known) {
-        return Generation.numberAbove(known, member.host().calendar().instant());
-    }
-
     private void claimed(String founder, Claim claim) throws IOException {
         Generation generation = claim.generation();
         if (generation.number() > log.claim()) {
-            archiveHasAnswered = false;
             stopFor(generation);
         }
         if (generation.equals(stoppedFor)) {

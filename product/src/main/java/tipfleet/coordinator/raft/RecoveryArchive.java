@@ -1,5 +1,7 @@
 package tipfleet.coordinator.raft;
 
+import java.util.List;
+import tipfleet.protocol.ledger.Bytes;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +20,12 @@ public interface RecoveryArchive {
      * What a founder knows beside its seed.
      *
      * @param restoring an operator has asked for a restore
-     * @param heardReplica a replica with a folder has answered
+     * @param replicasChains the newest chains of the replicas that have answered
      */
-    record Founder(boolean restoring, boolean heardReplica) {}
+    record Founder(boolean restoring, List<Bytes> replicasChains) {}
+
+    /** Passes over damaged records, so it need not have the last tip. */
+    CompletableFuture<Optional<Checkpoint>> newestSoundRecord();
 
     CompletableFuture<?> writeClaim(Generation claim);
 

@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import java.util.List;
 import tipfleet.protocol.ledger.Bytes;
 
 /** What a founding must compute from states, which are otherwise opaque here. All are pure. */
@@ -11,4 +12,10 @@ public interface StateFunctions {
     long chainVersion(Bytes state);
 
     Bytes withChain(Bytes state, Bytes chain);
+
+    /** The ids of the restores that the state descends from, oldest first. */
+    List<Long> restores(Bytes state);
+
+    /** The state as the restore with that id begins with it. */
+    Bytes restored(Bytes state, long id);
 }

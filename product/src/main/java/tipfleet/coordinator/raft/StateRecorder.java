@@ -1,8 +1,9 @@
 package tipfleet.coordinator.raft;
 
+import java.util.List;
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,32 +18,44 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A record counts only if the archive has no higher claim. Say B and C are replaced, and their old hosts boot and found
  * generation 3 while generation 2 runs on. Every later record of 2 ranks below those of 3, so the next founding would lose it.
+ *
+ * <p>A generation may have been founded without the archive, and so know nothing of a restore or of replaced nodes. So before its first
+ * record, and after a failure, the leader stores the claim and reads the newest record, as a founder does.
  */
 final class StateRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(StateRecorder.class);
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
+    /** Ends the generation, and founds the next. */
+    interface Successor {
+        void foundAbove(int number, String reason);
+    }
+
+    private final MemberContext member;
+    private final Generation generation;
     private final RecoveryArchive archive;
     private final TaskThread thread;
     private final Supplier<Checkpoint> committed;
     private final LongConsumer onWritten;
-    private final IntConsumer onOutbid;
+    private final Successor successor;
     private long wanted;
     private long written;
+    private boolean checked;
     private boolean busy;
     private boolean stopped;
     private @Nullable String trouble;
 
-    /** @param onOutbid is given the higher claim, and no record follows */
     StateRecorder(
-            RecoveryArchive archive,
-            TaskThread thread,
+            MemberContext member,
+            Generation generation,
             Supplier<Checkpoint> committed,
             LongConsumer onWritten,
-            IntConsumer onOutbid) {
-        this.onOutbid = onOutbid;
-        this.archive = archive;
-        this.thread = thread;
+            Successor successor) {
+        this.member = member;
+        this.generation = generation;
+        this.successor = successor;
+        this.archive = member.host().archive();
+        this.thread = member.host().logThread();
         this.committed = committed;
         this.onWritten = onWritten;
     }
@@ -68,6 +81,34 @@ final class StateRecorder {
             return;
         }
         busy = true;
+        if (checked) {
+            record();
+        } else {
+            ArchiveCall.then(
+                    archive.writeClaim(generation).thenCompose(_ -> archive.newestSoundRecord()),
+                    thread,
+                    this::check,
+                    this::failed);
+        }
+    }
+
+    private void check(Optional<Checkpoint> newest) {
+        if (stopped) {
+            return;
+        }
+        StateFunctions states = member.states();
+        List<Long> own = states.restores(committed.get().state());
+        if (newest.isPresent() && Candidates.isLeft(own, states.restores(newest.get().state()))) {
+            successor.foundAbove(0, "the fleet has been restored without it");
+        } else if (1 + member.peers().heardSinceLastMove() < member.group().majority()) {
+            failed("most nodes have been silent since one was replaced");
+        } else {
+            checked = true;
+            record();
+        }
+    }
+
+    private void record() {
         long number = wanted;
         Checkpoint record = committed.get();
         ArchiveCall.then(
@@ -77,7 +118,7 @@ final class StateRecorder {
                     if (highestClaim <= record.position().generation()) {
                         succeeded(number);
                     } else if (!stopped) {
-                        onOutbid.accept(highestClaim);
+                        successor.foundAbove(highestClaim, "the archive has a claim of generation " + highestClaim);
                     }
                 },
                 this::failed);
@@ -100,6 +141,7 @@ final class StateRecorder {
             LOG.warn("cannot record the tip in the archive, and will keep trying: {}", reason);
         }
         trouble = reason;
+        checked = false;
         thread.schedule(this::resume, RETRY_NANOS);
     }
 

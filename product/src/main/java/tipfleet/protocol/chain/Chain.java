@@ -42,6 +42,7 @@ import tipfleet.protocol.ledger.Hash;
  * @param recentSettled the last entries of the settled log, which has {@code settledCount} in all
  * @param dropped the last blocks that lost a fork for good without being served, oldest first
  * @param lineage where the last generations took this chain over, oldest first. Release 0.5.0 drops it, and no command depends on it
+ * @param restores the ids of the last restores that this chain descends from, oldest first. The same holds for it
  */
 public record Chain(
         long version,
@@ -53,7 +54,8 @@ public record Chain(
         long settledCount,
         List<Settled> recentSettled,
         List<Dropped> dropped,
-        List<GenerationStart> lineage) {
+        List<GenerationStart> lineage,
+        List<Long> restores) {
     public static final Chain EMPTY = new Chain(0, null, List.of(), List.of(), null, 0, 0, List.of());
 
     /** Beyond this many blocks that were never served and are off the head's branch or staged, the oldest are forgotten. */
@@ -68,6 +70,8 @@ public record Chain(
     /** A late repeat of a block that was dropped before these counts as a fork that is too deep. */
     static final int MAX_DROPPED = 1_024;
 
+    private static final int MAX_RESTORES = 64;
+
     /** The block that the tree hangs from. */
     public record Root(long height, Hash hash, Finality finality) {
         public Root {
@@ -80,6 +84,7 @@ public record Chain(
         staged = List.copyOf(staged);
         recentSettled = List.copyOf(recentSettled);
         lineage = List.copyOf(lineage);
+        restores = List.copyOf(restores);
         dropped = List.copyOf(dropped);
     }
 
@@ -93,7 +98,7 @@ public record Chain(
             long lastFork,
             long settledCount,
             List<Settled> recentSettled) {
-        this(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, List.of(), List.of());
+        this(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, List.of(), List.of(), List.of());
     }
 
     /** The newest block, which is where the ledger is going. */
@@ -132,7 +137,15 @@ public record Chain(
                 settledCount,
                 recentSettled,
                 dropped,
-                GenerationStart.after(this, generation));
+                GenerationStart.after(this, generation),
+                restores);
+    }
+
+    /** This chain as the restore with that id begins with it. */
+    public Chain restoredBy(long id) {
+        List<Long> ids = new ArrayList<>(restores.subList(Math.max(0, restores.size() + 1 - MAX_RESTORES), restores.size()));
+        ids.add(id);
+        return new Chain(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, dropped, lineage, ids);
     }
 
     /** Looks in the tree. */
@@ -314,7 +327,7 @@ public record Chain(
                         settledCount,
                         recentSettled,
                         dropped,
-                        lineage)
+                        lineage, restores)
                 .forgettingDeadBlocks(block);
     }
 
@@ -345,7 +358,7 @@ public record Chain(
                 settledCount,
                 recentSettled,
                 dropped,
-                lineage);
+                lineage, restores);
         return forks ? grown.forgettingDeadBlocks(block) : grown;
     }
 
@@ -369,7 +382,7 @@ public record Chain(
                 blocks.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
         List<Staged> waiting =
                 staged.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
-        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, dropped, lineage);
+        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, dropped, lineage, restores);
     }
 
     private Chain withTip(ChainEvent.TipMoved move) {
@@ -414,7 +427,7 @@ public record Chain(
                 count,
                 recent,
                 droppingAllBut(survivors, branch),
-                lineage);
+                lineage, restores);
     }
 
     private List<Dropped> droppingAllBut(Set<Hash> survivors, List<Registered> tipBranch) {

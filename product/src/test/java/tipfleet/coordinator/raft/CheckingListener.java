@@ -1,5 +1,8 @@
 package tipfleet.coordinator.raft;
 
+import java.nio.LongBuffer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,7 +16,7 @@ import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
 
-/** The user of one member. Its state is the last command applied, and it checks what the listener promises. */
+/** The user of one member. Its state is the last command applied and the ids of its restores, and it checks what the listener promises. */
 final class CheckingListener implements LogStateMachine, LogListener, StateFunctions {
     /** {@code recorded} was in the archive when the command was proposed. */
     private record Proposal(long command, long recorded) {}
@@ -32,6 +35,7 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     boolean replaced;
     boolean wantsChains;
     long state;
+    List<Long> restores = List.of();
     private long leadingTerm;
     private long round;
     private long recordNumber;
@@ -44,7 +48,13 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     }
 
     static Bytes bytes(long value) {
-        return Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+        return bytes(value, List.of());
+    }
+
+    private static Bytes bytes(long value, List<Long> restores) {
+        ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES * (1 + restores.size())).putLong(value);
+        restores.forEach(buffer::putLong);
+        return Bytes.wrap(buffer.array());
     }
 
     boolean leads() {
@@ -95,12 +105,13 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
 
     @Override
     public Bytes snapshot() {
-        return bytes(state);
+        return bytes(state, restores);
     }
 
     @Override
     public void restore(Bytes snapshot) {
         state = number(snapshot);
+        restores = restores(snapshot);
     }
 
     @Override
@@ -187,7 +198,7 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
             history.follows(last, number(command));
             last = number(command);
         }
-        return bytes(last);
+        return bytes(last, log.snapshot() == null ? List.of() : restores(log.snapshot().state()));
     }
 
     /** Here a replica's chain is a whole state. */
@@ -201,7 +212,18 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
         return chain;
     }
 
-    private static long number(Bytes bytes) {
+    @Override
+    public List<Long> restores(Bytes of) {
+        LongBuffer numbers = ByteBuffer.wrap(of.array()).asLongBuffer();
+        return IntStream.range(1, numbers.limit()).mapToObj(numbers::get).toList();
+    }
+
+    @Override
+    public Bytes restored(Bytes of, long id) {
+        return bytes(number(of), Stream.concat(restores(of).stream(), Stream.of(id)).toList());
+    }
+
+    static long number(Bytes bytes) {
         return ByteBuffer.wrap(bytes.array()).getLong();
     }
 }

@@ -86,6 +86,7 @@ final class CommitHistory {
     /** As a restore from a backup does. */
     void forgiveAll() {
         owedByTerm.clear();
+        stateAtElection.clear();
     }
 
     boolean contains(long state, long command) {

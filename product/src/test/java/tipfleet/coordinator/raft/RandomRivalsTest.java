@@ -33,9 +33,9 @@ class RandomRivalsTest {
             delimiter = '|',
             value = {
                 "StateRecorder | highestClaim <= record.position().generation() | true",
-                "Generation | date > LAST_SECOND ? 0 : date | 0"
+                "Candidates | !restores.contains(other.getLast()) | false"
             })
-    void withoutTheFenceOrTheDateCommitsAreLost(String className, String code, String replacement) {
+    void withoutTheFenceOrTheRestoresIdsCommitsAreLost(String className, String code, String replacement) {
         Mutant mutant = new Mutant(List.of(new Mutant.Edit("coordinator.raft." + className, code, replacement)));
 
         assertThat(LongStream.range(0, 200)
@@ -69,7 +69,6 @@ class RandomRivalsTest {
             }
             cluster.drop = (from, to, message) -> live.contains(from) != live.contains(to);
             Runnable putArchiveBack = cluster.archive.backUp();
-            boolean datesAreRight = live.getFirst().calendarOffsetNanos == 0;
             for (int step = 0; step < 25; step++) {
                 List<SimulatedMachine> side = random.nextBoolean() ? live : old;
                 SimulatedMachine one = side.get(random.nextInt(side.size()));
@@ -78,11 +77,7 @@ class RandomRivalsTest {
                     case 1 -> one.crash();
                     case 2 -> side.forEach(machine -> machine.pause(millis(random.nextInt(6000))));
                     case 3 -> cluster.archive.longestCallNanos = millis(1 + random.nextInt(500));
-                    case 4 -> {
-                        if (datesAreRight) {
-                            restore(cluster, putArchiveBack, side.subList(0, 2));
-                        }
-                    }
+                    case 4 -> restore(cluster, putArchiveBack, side.subList(0, 2));
                     default -> side.forEach(SimulatedMachine::start);
                 }
                 cluster.run(random.nextInt(5000));

@@ -1,14 +1,17 @@
 package tipfleet.coordinator.raft;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import tipfleet.testing.KnownIssue;
 
-/** Generations that no founding has stopped, and ones that a restore has forgotten. */
+/** Generations that no founding has stopped. */
 class RivalsTest {
     private final SimulatedCluster cluster = SimulatedCluster.started(3, 1);
     private final SimulatedMachine a = cluster.machines.get(0);
@@ -40,36 +43,6 @@ class RivalsTest {
     }
 
     @Test
-    void oldHostsThatFoundWithoutTheArchiveNeverOutrankTheRestoredFleet() {
-        cluster.allowOldDisks();
-        cluster.history.hasRivals = true;
-        List<SimulatedMachine> old = List.of(a, b, c);
-        List<SimulatedMachine> restored = old.stream().map(cluster::addTwinOf).toList();
-        cluster.drop = (from, to, message) -> old.contains(from) != old.contains(to);
-        old.forEach(SimulatedMachine::crash);
-        cluster.run(10_000);
-        restored.forEach(SimulatedMachine::start);
-        restored.getFirst().member().restore();
-        cluster.awaitProgress(7500);
-        cluster.run(1000);
-        long served = restored.getFirst().client().state;
-
-        cluster.archive.away = true;
-        old.forEach(SimulatedMachine::start);
-        cluster.await("the old hosts run", 15_000, a::votes);
-        cluster.run(1000);
-        cluster.archive.away = false;
-        cluster.run(1000);
-        cluster.machines.forEach(SimulatedMachine::crash);
-        restored.forEach(SimulatedMachine::start);
-        cluster.run(100);
-        cluster.awaitProgress(10_000);
-
-        assertThat(cluster.history.contains(cluster.leader().client().state, served))
-                .isTrue();
-    }
-
-    @Test
     void aClaimThatNoMajorityAnswersStaysOutOfTheArchive() {
         cluster.drop = (from, to, message) -> message instanceof PeerMessage.Stopped;
         cluster.machines.forEach(SimulatedMachine::crash);
@@ -80,17 +53,45 @@ class RivalsTest {
     }
 
     @Test
-    void aDiskOfAHistoryThatARestoreGaveUpNeverOutranksTheRestoredFleet() {
-        assertThat(restoredFleetOutlivesALostDisk(0)).isTrue();
+    void replacedHostsThatFoundWithoutTheArchiveWriteNoRecordOnceTheyLearnOfTheMoves() {
+        cluster.archive.away = true;
+        cluster.machines.forEach(SimulatedMachine::crash);
+        cluster.machines.forEach(SimulatedMachine::start);
+        cluster.run(100);
+        cluster.awaitProgress(15_000);
+        LogPosition recorded = cluster.archive.newestPosition();
+
+        // The first call that reaches the archive teaches the moves, and the hosts then ignore each other.
+        cluster.drop = (from, to, message) -> true;
+        cluster.run(2);
+        cluster.machines.forEach(machine -> machine.member().seatMoved());
+        cluster.archive.away = false;
+        cluster.run(3000);
+
+        assertThat(cluster.archive.newestPosition()).isEqualTo(recorded);
     }
 
-    @Test
-    void norDoesItIfTheRestoringNodesDateIsBehind() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -10_000})
+    void disksThatGoBackNeverUseAGenerationsNumberAgain(long dateErrorDays) {
         cluster.history.owesNothing = true;
         cluster.history.hasRivals = true;
-        boolean kept = restoredFleetOutlivesALostDisk(-TimeUnit.DAYS.toNanos(1));
+        cluster.archive.away = true;
+        List<byte[]> disks = cluster.machines.stream().map(machine -> machine.disk).toList();
+        Set<Integer> numbers = new HashSet<>();
+        for (int founding = 0; founding < 2; founding++) {
+            cluster.machines.forEach(SimulatedMachine::crash);
+            cluster.run(100);
+            for (SimulatedMachine machine : cluster.machines) {
+                machine.disk = disks.get(cluster.machines.indexOf(machine));
+                machine.calendarOffsetNanos = TimeUnit.DAYS.toNanos(dateErrorDays);
+                machine.start();
+            }
+            cluster.awaitProgress(15_000);
+            numbers.add(cluster.leader().member().status().generationNumber());
+        }
 
-        KnownIssue.shows(() -> assertThat(kept).isTrue());
+        assertThat(numbers).hasSize(2);
     }
 
     @Test
@@ -105,36 +106,5 @@ class RivalsTest {
 
         assertThat(c.client().replaced).isFalse();
         assertThat(c.votes()).isTrue();
-    }
-
-    private boolean restoredFleetOutlivesALostDisk(long dateErrorNanos) {
-        cluster.allowOldDisks();
-        Runnable putArchiveBack = cluster.archive.backUp();
-        for (int founding = 0; founding < 3; founding++) {
-            cluster.machines.forEach(SimulatedMachine::crash);
-            cluster.machines.forEach(SimulatedMachine::start);
-            cluster.awaitProgress(5000);
-        }
-        cluster.machines.forEach(SimulatedMachine::crash);
-        cluster.run(100);
-        putArchiveBack.run();
-        cluster.history.forgiveAll();
-        for (SimulatedMachine machine : List.of(a, b)) {
-            machine.disk = new byte[0];
-            machine.calendarOffsetNanos = dateErrorNanos;
-            machine.start();
-            machine.member().restore();
-        }
-        cluster.awaitProgress(7500);
-        cluster.run(1000);
-        long served = a.client().state;
-
-        b.crash();
-        b.start();
-        c.start();
-        cluster.run(100);
-        cluster.awaitProgress(7500);
-
-        return cluster.history.contains(cluster.leader().client().state, served);
     }
 }

@@ -1,5 +1,6 @@
 package tipfleet.coordinator.raft;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Optional;
@@ -22,6 +23,9 @@ public class SimulatedArchive implements RecoveryArchive {
 
     int listings;
 
+    /** Whether the archive's history is later than a seed. A restore cuts it down. */
+    Predicate<Checkpoint> sealedLater = _ -> false;
+
     private final ObjLongConsumer<Runnable> after;
     private final Random random;
     private final Set<Generation> claims = new HashSet<>();
@@ -42,23 +46,29 @@ public class SimulatedArchive implements RecoveryArchive {
     }
 
     @Override
+    public CompletableFuture<Optional<Checkpoint>> newestSoundRecord() {
+        return call(() -> Optional.ofNullable(hidesRecords ? null : newest));
+    }
+
+    @Override
     public CompletableFuture<?> writeClaim(Generation claim) {
-        return readOnly
-                ? CompletableFuture.failedFuture(new IOException("the archive is read-only"))
-                : call(() -> claims.add(claim));
+        return write(() -> claims.add(claim));
     }
 
     @Override
     public CompletableFuture<Integer> writeRecord(Checkpoint record) {
-        return call(() -> {
+        return write(() -> {
             newest = newest == null || record.position().isAfter(newest.position()) ? record : newest;
             return claims.stream().mapToInt(Generation::number).max().orElse(0);
         });
     }
 
-    /** A founder that reaches the archive claims twice, and only the second number is the date. */
+    LogPosition newestPosition() {
+        return newest.position();
+    }
+
     long foundings() {
-        return (claims.size() + 1L) / 2;
+        return claims.stream().filter(claim -> claim.number() > 0).count();
     }
 
     /** Returns the restore of a copy that is made now. */
@@ -83,10 +93,18 @@ public class SimulatedArchive implements RecoveryArchive {
                 newest != null && newest.position().isAfter(have) && !hidesRecords ? newest : null));
     }
 
-    /** It has no history to object with. */
     @Override
     public CompletableFuture<Optional<String>> admit(Checkpoint seed, Founder founder) {
-        return CompletableFuture.completedFuture(Optional.empty());
+        return call(() -> {
+            if (founder.restoring()) {
+                sealedLater = _ -> false;
+            }
+            return Optional.of("the archive has sealed later blocks").filter(_ -> sealedLater.test(seed));
+        });
+    }
+
+    private <T> CompletableFuture<T> write(Supplier<T> action) {
+        return readOnly ? CompletableFuture.failedFuture(new IOException("the archive is read-only")) : call(action);
     }
 
     private <T> CompletableFuture<T> call(Supplier<T> action) {

@@ -1,0 +1,170 @@
+package tipfleet.coordinator.raft;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.Terms;
+import tipfleet.protocol.ledger.Bytes;
+
+/**
+ * The states that a founder has been offered, and the newest that counts. Owned by the log's thread.
+ *
+ * <p>Each restore adds an id to its seed, and every later state keeps it. A state that lacks the fleet's last such id is
+ * <em>left</em>, and counts as an empty disk whatever its position. Say generation 6 is lost with the archive, and a copy is
+ * restored as generation 4. A disk of 6 would otherwise outrank every tip served since.
+ */
+final class Candidates {
+    /** A state with where it came from, in words. */
+    record Offer(Checkpoint checkpoint, List<Long> restores, String source) {
+        LogPosition position() {
+            return checkpoint.position();
+        }
+
+        long term() {
+            return Terms.of(position().generation(), position().term());
+        }
+
+        Offer newer(@Nullable Offer other) {
+            return other != null && other.position().isAfter(position()) ? other : this;
+        }
+    }
+
+    private record Log(Offer offer, boolean blank) {}
+
+    private final StateFunctions states;
+    private final int majority;
+    private final Offer nothing;
+    private final Map<String, Log> logs = new TreeMap<>();
+    private final Map<List<Long>, ReplicaChain> newestChainByRestores = new HashMap<>();
+    private @Nullable Offer record;
+
+    Candidates(StateFunctions states, Group group) {
+        this.states = states;
+        this.majority = group.majority();
+        this.nothing = offer(new Checkpoint(LogPosition.START, states.replay(LogImage.EMPTY)), "an empty log");
+    }
+
+    /** Whether a state with these restores is of a history that the other's last restore gave up. */
+    static boolean isLeft(List<Long> restores, List<Long> other) {
+        return !other.isEmpty() && !restores.contains(other.getLast());
+    }
+
+    /** @param state null if the log is empty, or has been offered before */
+    void addLog(String member, @Nullable Checkpoint state, boolean blank) {
+        if (state != null || !logs.containsKey(member)) {
+            logs.put(member, new Log(state == null ? nothing : offer(state, "the log of " + member), blank));
+        }
+    }
+
+    void addRecord(@Nullable Checkpoint found) {
+        if (found != null) {
+            record = offer(found, "the archive's record").newer(record);
+        }
+    }
+
+    void addChain(ReplicaChain chain) {
+        newestChainByRestores.merge(chain.restores(), chain, Candidates::newer);
+    }
+
+    LogPosition positionOf(String member) {
+        Log log = logs.get(member);
+        return log == null ? LogPosition.START : log.offer().position();
+    }
+
+    LogPosition recordPosition() {
+        return record == null ? LogPosition.START : record.position();
+    }
+
+    /** How many members have a log that counts. */
+    long logCount() {
+        List<Long> fleets = fleetsRestores();
+        return logs.values().stream()
+                .filter(log -> !log.blank() && !isLeft(log.offer().restores(), fleets))
+                .count();
+    }
+
+    boolean hasLeftLog() {
+        return logCount() < logs.values().stream().filter(log -> !log.blank()).count();
+    }
+
+    /** Whether most members have logs that count, and agree on the restores. Without the archive, nothing else shows which are left. */
+    boolean mostLogsAgree() {
+        return Collections.frequency(restoresOfLogs(), fleetsRestores()) >= majority;
+    }
+
+    boolean isEmpty() {
+        return !newestLogOrRecord().position().isAfter(LogPosition.START) && newestChainByRestores.isEmpty();
+    }
+
+    /** Replicas may still hold a generation that is left, so its number is not free either. */
+    int highestGeneration() {
+        return newestChainByRestores.values().stream()
+                .mapToInt(chain -> Terms.generation(chain.term()))
+                .reduce(newestLogOrRecord().position().generation(), Math::max);
+    }
+
+    List<Bytes> replicasChains() {
+        return newestChainByRestores.values().stream().map(ReplicaChain::chain).toList();
+    }
+
+    Offer newestLog() {
+        List<Long> fleets = fleetsRestores();
+        return logs.values().stream()
+                .map(Log::offer)
+                .filter(offer -> !isLeft(offer.restores(), fleets))
+                .reduce(nothing, Offer::newer);
+    }
+
+    Offer newestLogOrRecord() {
+        return newestLog().newer(record);
+    }
+
+    /**
+     * A chain has a term but no index. It is given the lowest position that is sure to be no later than its own, since
+     * a seed that claimed too much could outrank a later tip in the next founding.
+     */
+    Offer seed() {
+        Offer newest = newestLogOrRecord();
+        Bytes state = newest.checkpoint().state();
+        List<Long> fleets = fleetsRestores();
+        ReplicaChain chain = newestChainByRestores.values().stream()
+                .filter(offered -> !isLeft(offered.restores(), fleets))
+                .reduce(Candidates::newer)
+                .orElse(null);
+        if (chain == null || !chain.isAfter(newest.term(), states.chainVersion(state))) {
+            return newest;
+        }
+        LogPosition position = chain.term() == newest.term()
+                ? newest.position()
+                : new LogPosition(Terms.generation(chain.term()), Terms.raftTerm(chain.term()), 1);
+        return offer(new Checkpoint(position, states.withChain(state, chain.chain())), "a replica's chain");
+    }
+
+    /** The record's, unless most logs agree on later ones, as they do if the archive is away or has gone back. */
+    private List<Long> fleetsRestores() {
+        List<Long> recorded = record == null ? List.of() : record.restores();
+        List<List<Long>> all = restoresOfLogs();
+        return all.stream()
+                .filter(restores -> Collections.frequency(all, restores) >= majority && !isLeft(restores, recorded))
+                .findFirst()
+                .orElse(recorded);
+    }
+
+    private List<List<Long>> restoresOfLogs() {
+        return logs.values().stream()
+                .filter(log -> !log.blank())
+                .map(log -> log.offer().restores())
+                .toList();
+    }
+
+    private Offer offer(Checkpoint checkpoint, String source) {
+        return new Offer(checkpoint, states.restores(checkpoint.state()), source);
+    }
+
+    private static ReplicaChain newer(ReplicaChain one, ReplicaChain other) {
+        return other.isAfter(one.term(), one.version()) ? other : one;
+    }
+}

@@ -1,0 +1,208 @@
+package tipfleet.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tipfleet.coordinator.raft.SimulatedCluster.millis;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hosts, disks and replicas of a history that a restore has left. */
+class RestoresTest {
+    private final SimulatedCluster cluster = SimulatedCluster.started(3, 1);
+    private final List<SimulatedMachine> old = List.copyOf(cluster.machines);
+    private final SimulatedMachine a = old.get(0);
+    private final SimulatedMachine b = old.get(1);
+    private final SimulatedMachine c = old.get(2);
+
+    @ParameterizedTest
+    @ValueSource(longs = {5, 600})
+    void oldHostsThatBootCostTheRestoredFleetNoCommitAndNoFounding(long archiveMillis) {
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+        CheckingListener leader = cluster.leader().client();
+        long term = leader.leadingTerm();
+        cluster.archive.longestCallNanos = millis(archiveMillis);
+        leader.quiet = true;
+
+        old.forEach(SimulatedMachine::start);
+        cluster.run(8000);
+        assertThat(old).noneMatch(SimulatedMachine::votes);
+        assertThat(old).anyMatch(host -> host.member().obstacle().orElseThrow().contains("has been restored since"));
+        old.forEach(SimulatedMachine::crash);
+        leader.quiet = false;
+        cluster.run(3000);
+
+        assertThat(leader.leadingTerm()).isEqualTo(term);
+        assertKeptThroughARestartOf(restored);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1})
+    void oldHostsThatFoundWithoutTheArchiveNeverOutrankTheRestoredFleet(long dateErrorDays) {
+        List<SimulatedMachine> restored = restoreOnNewHosts(dateErrorDays);
+        cluster.history.owesNothing = true;
+
+        cluster.archive.away = true;
+        old.forEach(SimulatedMachine::start);
+        cluster.await("the old hosts run", 15_000, a::votes);
+        cluster.run(1000);
+        long served = restored.getFirst().client().state;
+        cluster.archive.away = false;
+        cluster.run(8000);
+
+        assertThat(old).noneMatch(SimulatedMachine::votes);
+        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+        old.forEach(SimulatedMachine::crash);
+        assertKeptThroughARestartOf(restored);
+    }
+
+    @Test
+    void norDoTheyFoundFromTheRecordOfAnArchiveThatTakesNoWrites() {
+        restoreOnNewHosts(0);
+
+        cluster.archive.readOnly = true;
+        old.forEach(SimulatedMachine::start);
+        cluster.run(30_000);
+
+        assertThat(old).noneMatch(SimulatedMachine::votes);
+    }
+
+    @Test
+    void anotherRestoreBringsTheFleetBackToTheOldHosts() {
+        List<SimulatedMachine> restored = restoreOnNewHosts(0);
+        long recorded = cluster.leader().client().state;
+        cluster.run(200);
+        restored.forEach(SimulatedMachine::crash);
+
+        old.forEach(SimulatedMachine::start);
+        cluster.run(5000);
+        old.forEach(machine -> machine.member().restore());
+        cluster.awaitProgress(10_000);
+
+        assertThat(cluster.history.contains(cluster.leader().client().state, recorded)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1})
+    void aDiskOfTheLostHistoryNeverOutranksTheRestoredFleet(long dateErrorDays) {
+        restoreABackupOnTwo(dateErrorDays);
+        long served = a.client().state;
+
+        b.crash();
+        b.start();
+        c.start();
+        cluster.run(100);
+        cluster.awaitProgress(7500);
+
+        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+    }
+
+    @Test
+    void norDoesItWhileTheArchiveIsAway() {
+        restoreABackupOnTwo(-1);
+        cluster.archive.away = true;
+        long served = a.client().state;
+
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+        cluster.run(100);
+        cluster.awaitProgress(15_000);
+
+        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+    }
+
+    @Test
+    void norDoesTheChainOfAReplica() {
+        ReplicaChain lost = restoreABackupOnTwo(-1);
+        long served = a.client().state;
+
+        List.of(a, b).forEach(SimulatedMachine::crash);
+        List.of(a, b).forEach(SimulatedMachine::start);
+        for (int offer = 0; offer < 80; offer++) {
+            List.of(a, b).forEach(machine -> machine.member().offer(lost));
+            cluster.run(100);
+        }
+
+        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+    }
+
+    @Test
+    void theStartNumbersOnALostDiskStopNoRestoredNode() {
+        restoreABackupOnTwo(-1);
+
+        c.start();
+        cluster.run(10_000);
+
+        assertThat(old).allMatch(SimulatedMachine::votes);
+    }
+
+    @Test
+    void aSeedThatTheArchiveHasSealedPastWaitsForARestore() {
+        cluster.archive.sealedLater = _ -> true;
+        old.forEach(SimulatedMachine::crash);
+        old.forEach(SimulatedMachine::start);
+        cluster.run(20_000);
+        assertThat(old).noneMatch(SimulatedMachine::votes);
+        assertThat(a.member().obstacle().orElseThrow()).contains("sealed later");
+
+        old.forEach(machine -> machine.member().restore());
+
+        cluster.awaitProgress(10_000);
+    }
+
+    private List<SimulatedMachine> restoreOnNewHosts(long dateErrorDays) {
+        cluster.allowOldDisks();
+        cluster.history.hasRivals = true;
+        List<SimulatedMachine> restored = old.stream().map(cluster::addTwinOf).toList();
+        cluster.drop = (from, to, message) -> old.contains(from) != old.contains(to);
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(10_000);
+        restore(restored, dateErrorDays);
+        return restored;
+    }
+
+    /** The third host stays down with its disk. Returns the chain that a replica had last. */
+    private ReplicaChain restoreABackupOnTwo(long dateErrorDays) {
+        cluster.allowOldDisks();
+        cluster.history.hasRivals = dateErrorDays != 0;
+        Runnable putArchiveBack = cluster.archive.backUp();
+        cluster.run(100);
+        for (int founding = 0; founding < 3; founding++) {
+            old.forEach(SimulatedMachine::crash);
+            // Further than any restore leaps.
+            old.forEach(machine -> machine.calendarOffsetNanos += TimeUnit.HOURS.toNanos(dateErrorDays == 0 ? 0 : 7));
+            old.forEach(SimulatedMachine::start);
+            cluster.awaitProgress(5000);
+        }
+        CheckingListener last = cluster.leader().client();
+        ReplicaChain chain = new ReplicaChain(last.leadingTerm(), last.applied(), last.restores, last.snapshot());
+        old.forEach(SimulatedMachine::crash);
+        cluster.run(100);
+        putArchiveBack.run();
+        cluster.history.forgiveAll();
+        restore(List.of(a, b), dateErrorDays);
+        return chain;
+    }
+
+    private void restore(List<SimulatedMachine> machines, long dateErrorDays) {
+        for (SimulatedMachine machine : machines) {
+            machine.disk = new byte[0];
+            machine.calendarOffsetNanos = TimeUnit.DAYS.toNanos(dateErrorDays);
+            machine.start();
+            machine.member().restore();
+        }
+        cluster.awaitProgress(7500);
+        cluster.run(1000);
+    }
+
+    private void assertKeptThroughARestartOf(List<SimulatedMachine> machines) {
+        long committed = cluster.leader().client().state;
+        machines.forEach(SimulatedMachine::crash);
+        machines.forEach(SimulatedMachine::start);
+        cluster.run(100);
+        cluster.awaitProgress(10_000);
+        assertThat(cluster.history.contains(cluster.leader().client().state, committed)).isTrue();
+    }
+}
