@@ -42,8 +42,13 @@ final class PeerLinks {
 
     sealed interface Up {}
 
-    /** The first message on a link. {@code process} is a random number. */
-    record Introduction(Group group, long process) implements Up {}
+    /**
+     * The first message on a link.
+     *
+     * @param process a random number
+     * @param moves for a node with an empty folder, whose settings may lead to no peer any more
+     */
+    record Introduction(Group group, long process, List<Move> moves) implements Up {}
 
     record Carried(Envelope envelope) implements Up {}
 
@@ -77,7 +82,7 @@ final class PeerLinks {
     PeerLinks(Network network, EventLoop loop, Group group, MoveRegister register) {
         this.network = network;
         this.loop = loop;
-        this.self = new Introduction(group, new Random().nextLong());
+        this.self = new Introduction(group, new Random().nextLong(), List.of());
         this.register = register;
         this.book = register.book();
     }
@@ -134,7 +139,7 @@ final class PeerLinks {
 
         @Override
         public void opened(Link<Up> link) {
-            link.send(self);
+            link.send(new Introduction(self.group(), self.process(), book.moves()));
             outgoing.put(seat, link);
         }
 
@@ -198,6 +203,7 @@ final class PeerLinks {
         private void admit(Link<Greeting> link, Introduction peer) {
             Group theirs = peer.group();
             if (theirs.seats().equals(self.group().seats()) && !theirs.equals(self.group())) {
+                register.learn(peer.moves());
                 peers.put(link, peer);
                 greet(link, peer);
             } else {
