@@ -5,9 +5,13 @@ folder during a founding, and the tip fell to block 5.
 
 **Cause.** A founder numbered its generation just above the claims that it could see, and the restore had taken those back.
 
-**Fix.** A generation's number is at least the seconds since 2020. That applies to every founding, since disks and an archive can also go back together with no `restore`. [The rule, and its model](bug-excused-old-hosts-outrank-live-fleet.md) are with the first bug of this root.
+**First fix.** A generation's number is at least the seconds since 2020. That applies to every founding, since disks and an archive can also go back together with no `restore`. [The rule, and its model](bug-excused-old-hosts-outrank-live-fleet.md) are with the first bug of this root.
 
-**Cost.** The restoring node's date must be later than those that numbered the lost generations.
+That lost the tips all the same if the restoring node's date was behind, or an earlier date had been ahead.
 
-**Test.** `RivalsTest.aDiskOfAHistoryThatARestoreGaveUpNeverOutranksTheRestoredFleet`.
-With a date that is behind, the loss remains, as `RivalsTest.norDoesItIfTheRestoringNodesDateIsBehind` shows. It is expected to fail.
+**Fix.** [A restore marks its history](bug-core3-outbid-forgets-accepted-block.md), and a disk or replica without the mark is never the seed. The date stays, to keep numbers apart.
+
+**The same dates stopped healthy nodes.** Start numbers are drawn from the date too. The returning disk knew higher ones for the restored nodes, so both took themselves for replaced and stopped for good. A node of a restored
+fleet now takes a higher number instead, once for each disk that may return. That is as safe as a restart. A true twin is outranked again, and stops then.
+
+**Tests.** `RestoresTest.aDiskOfTheLostHistoryNeverOutranksTheRestoredFleet`, the two after it, and `theStartNumbersOnALostDiskStopNoRestoredNode`.

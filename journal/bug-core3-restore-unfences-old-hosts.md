@@ -9,6 +9,6 @@ without it, before the leader has seen the rival's claim. The outbid leader then
 
 **Fix.** A move stays if it names the address that the restoring node has for that seat, so the old hosts stay out.
 
-**Open.** The second part, where no move names the old hosts, as after a restore at a new site. It shares its cause with [the forgotten block](bug-core3-outbid-forgets-accepted-block.md).
+Where no move names the old hosts, as after a restore at a new site, [the restore's id](bug-core3-outbid-forgets-accepted-block.md) keeps them out. So no rival arises for the leader to miss.
 
-**Test.** `MovesTest.aRestoreKeepsAMoveThatItsSettingsAgreeWithSoTheOldHostStaysOut`.
+**Test.** `MovesTest.aRestoreKeepsAMoveThatItsSettingsAgreeWithSoTheOldHostStaysOut`, and `RestoresTest.oldHostsThatBootCostTheRestoredFleetNoCommitAndNoFounding` with a slow archive.

@@ -4,9 +4,11 @@ Found by a model that tested the coordinator's fixes. A fleet was restored on ne
 
 **Cause.** Such a generation stores no claim, so it fences nobody, and [my numbering by the date](bug-core-old-disk-outranks-restored-fleet.md) put it above the live one. `RivalsModel` has no founding without the archive, so it could not show this.
 
-**Fix.** A founder first claims one above what it knows. Only when the archive has taken that claim does it claim again by the date. So a generation that was founded without the archive ranks below any later restore, and is itself fenced when it reaches the archive.
-Checking the archive before such a generation's first record was the finder's idea, but its logs would still have won its own next founding. This rule is tested in the simulator, and is not modelled.
+**A fix that failed.** A founder first claimed one above what it knew, and claimed again by the date only when the archive had taken that. It was not modelled, and caused two bugs:
+[numbers were used twice](bug-core5-generation-number-used-twice.md), and [a read-only archive](bug-core5-read-only-archive-old-hosts-outrank.md) still led old hosts above the live fleet. By reading, it also let three hosts that
+had been replaced one by one outrank a fleet that had not founded since.
 
-**Cost.** One more claim, and one more sync on each node, for each founding. If the archive goes away in the milliseconds between the two claims, the second number is dated and unclaimed.
+**Fix.** Before its first record a leader stores its claim and reads the newest record, and stops if [a restore has left it](bug-core3-outbid-forgets-accepted-block.md). The claim teaches it the archive's moves, and it records only
+once most nodes have been heard after the last move.
 
-**Test.** `RivalsTest.oldHostsThatFoundWithoutTheArchiveNeverOutrankTheRestoredFleet`.
+**Tests.** `RestoresTest.oldHostsThatFoundWithoutTheArchiveNeverOutrankTheRestoredFleet` and `RivalsTest.replacedHostsThatFoundWithoutTheArchiveWriteNoRecordOnceTheyLearnOfTheMoves`.

@@ -15,7 +15,7 @@ break the first and a restore breaks the second. The models had neither fault. S
 | It looks for a later generation's record, and not its claim | Loses a tip in seven steps |
 | After a restore, number the generation above the copy's claims, as before | A lost disk outranks the restored fleet |
 | Number every generation by the date | Holds |
-| A lineage id for each restore | Not built. It needs no clock, but logs, records and replicas' chains must all carry it. It also misses disks and an archive that go back together with no `restore` |
+| A lineage id for each restore | [Built later](bug-core3-outbid-forgets-accepted-block.md). It needs no clock, but logs, records and replicas' chains must all carry it. It also misses disks and an archive that go back together with no `restore` |
 | Never take a seed that lacks a served tip, and stop | Not built. With the first rule no such seed arises, and an operator could do nothing with the stop |
 
 The first run of the model with unrecorded tips failed. That was the model's mistake: it let a node that had answered claim 4 take part in generation 2.
@@ -34,7 +34,6 @@ shorten a rival's older answers, but two idle rivals would outbid each other wit
 **Cost.** Each tip takes one more listing, and a read of the marker. An archive of 0.5.0 may hold a failed claim above the running generation, which costs one founding of about 3 s after the upgrade.
 Generation numbers have nine digits.
 
-**What is left.** If most seats have two live processes, one side's archive is late, and the other founds just then, an unrecorded tip can be lost. Moves prevent that, except after a
-`restore` onto new hosts with the old ones still able to reach the same archive. A restore under a date earlier than the lost generations' is unprotected.
+**What is left.** If most seats have two live processes, one side's archive is late, and the other founds just then, an unrecorded tip can be lost. Moves prevent that, and so do the ids of restores.
 
 **Tests.** `RivalsTest`, `RandomRivalsTest`, which also plants both mistakes, `MovesTest`, `ArchiveRecordsTest.aLeaderLearnsOfAHigherClaimWithItsRecord`, and `ModelCheckTest.generationsThatRunSideBySideAndRestores`.

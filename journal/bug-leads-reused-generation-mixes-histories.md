@@ -6,4 +6,4 @@ Found by a model that followed up leads from reading. A replica that was paused 
 
 **Fix.** [Generations are numbered by the date](bug-core-old-disk-outranks-restored-fleet.md), so no two histories share a version, and the replica gets a whole copy. It costs nothing more.
 
-**Test.** `RivalsTest.aDiskOfAHistoryThatARestoreGaveUpNeverOutranksTheRestoredFleet` fails if a number is used again.
+**Test.** `RestoresTest.aDiskOfTheLostHistoryNeverOutranksTheRestoredFleet` fails if a number is used again.

@@ -115,7 +115,7 @@ enum PlantedBug {
             "P2", RecoveryScenario.MissedByTheArchive.class, founding("addLog(peer, stopped.state(),", "addLog(peer, null,")),
     MAJORITY_STANDS_IN_FOR_THE_ARCHIVE(
             "P2", RecoveryScenario.MissedByTheArchive.class, founding("|| !silentMembers().isEmpty() ||", "||")),
-    GENERATION_NUMBER_USED_AGAIN("P2", RecoveryScenario.class, founding("taken >= generation.number()", "false")),
+    GENERATION_NUMBER_USED_AGAIN("P2", RecoveryScenario.class, founding("taken >= generation.number()", "false"), new Edit("coordinator.raft.Generation", "WIDEST_LEAP = 1 << 16", "WIDEST_LEAP = 1")),
     SEEDED_NODE_ANSWERS_POLLS(
             "P2",
             RecoveryScenario.class,

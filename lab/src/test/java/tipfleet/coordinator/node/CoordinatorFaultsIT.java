@@ -245,6 +245,25 @@ class CoordinatorFaultsIT {
     }
 
     @Test
+    void aNodeThatKnowsNoMoveLearnsThemFromThePeersThatDialIt() throws Exception {
+        LocalNode last = fleet.leader();
+        for (LocalNode replaced : fleet.others(last)) {
+            replaced.kill();
+            int port = FreePorts.findRange(Ports.PER_NODE);
+            Cli.run("members", "replace", fleet.options(), replaced.id(), "127.0.0.1:" + port);
+            replaced.start(builder -> moveTo(builder.command(), port));
+            awaitFollowerOn(port);
+        }
+
+        last.kill();
+        Files.delete(log(last));
+        Files.delete(last.data().resolve("moves.json"));
+        last.start();
+
+        until("it has rejoined", () -> votes(last));
+    }
+
+    @Test
     void nodesThatCannotDialThemselvesProveTipsWithOneDead() throws Exception {
         fleet.coordinators().forEach(LocalNode::kill);
         for (LocalNode node : fleet.others(fleet.coordinators().getFirst())) {
@@ -269,7 +288,7 @@ class CoordinatorFaultsIT {
     /** The newcomer's --coordinators stays as it was, like everyone's. */
     private void moveTo(List<String> command, int port) {
         command.set(command.indexOf("--port") + 1, Integer.toString(port));
-        command.set(command.indexOf("--data") + 1, folder.resolve("newcomer").toString());
+        command.set(command.indexOf("--data") + 1, folder.resolve("newcomer-" + port).toString());
     }
 
     private void awaitFollowerOn(int port) {

@@ -120,7 +120,8 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     @Override
     public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
-        return call(() -> new Listing(highestRival(ownClaim), newestRecordAfter(have)));
+        return call(() -> highestRival(ownClaim))
+                .thenCombine(call(() -> Optional.ofNullable(newestRecordAfter(have))), (rival, record) -> new Listing(rival, record.orElse(null)));
     }
 
     @Override

@@ -43,7 +43,7 @@ final class Founding {
 
     private static final long MAJORITY_PATIENCE_NANOS = SECONDS.toNanos(4);
 
-    /** Then another member has a turn, in case only this one is cut off from the archive. */
+    /** After so long with no step forward, another member has a turn, in case only this one is cut off from the archive. */
     private static final long ATTEMPT_NANOS = SECONDS.toNanos(20);
 
     /** If the archive has merely returned to all, the founder's own retry succeeds before then. */
@@ -86,6 +86,7 @@ final class Founding {
     private @Nullable Progress admission;
     private @Nullable String archiveTrouble;
     private boolean looked;
+    private long advancedAtNanos;
     private long aloneWithoutArchiveSinceNanos;
 
     /** @param own the founder's own answer, for which it has stored the claim */
@@ -94,6 +95,7 @@ final class Founding {
         this.generation = own.generation();
         this.begunNanos = member.nanos();
         this.archiveRetryAtNanos = begunNanos;
+        this.advancedAtNanos = begunNanos;
         this.aloneWithoutArchiveSinceNanos = begunNanos;
         this.onArchiveReply = onArchiveReply;
         this.candidates = new Candidates(member.states(), member.group());
@@ -154,7 +156,7 @@ final class Founding {
         Progress progress = gathered ? decide(restoring, now) : new Pending();
         long limit =
                 SlowDisks.stretch(majorityAtNanos.isPresent() ? ATTEMPT_NANOS : MAJORITY_PATIENCE_NANOS, syncNanos);
-        return progress instanceof Pending && now - begunNanos > limit ? new Abandoned(obstacle()) : progress;
+        return progress instanceof Pending && now - advancedAtNanos > limit ? new Abandoned(obstacle()) : progress;
     }
 
     /** Why its last call to the archive failed, if it did. */
@@ -303,6 +305,7 @@ final class Founding {
     private void archiveReplied(@Nullable String trouble) {
         archiveBusy = false;
         archiveTrouble = trouble;
+        advancedAtNanos = trouble == null ? member.nanos() : advancedAtNanos;
         onArchiveReply.run();
     }
 

@@ -118,12 +118,12 @@ final class RaftTime implements RaftNodeExecutor {
 
     /**
      * A vote takes the voter an fsync, so a fixed timeout would never let slow disks elect anyone. Candidates that stand within
-     * one fsync of each other split the vote, so each seat waits two more than the one before.
+     * the time of one vote split it, so each seat waits that much longer than the one before.
      */
     private void scheduleNextElection(Runnable task) {
         long election = ++elections;
-        long least = 2 * syncNanos.getAsLong()
-                + roundTripNanos.getAsLong()
+        long voteNanos = 2 * syncNanos.getAsLong() + roundTripNanos.getAsLong();
+        long least = voteNanos
                 + (FIRST_ELECTION_NANOS << Math.min(electionsWithoutLeader++, MOST_ELECTION_DOUBLINGS));
         thread.schedule(
                 () -> {
@@ -131,7 +131,7 @@ final class RaftTime implements RaftNodeExecutor {
                         run(task);
                     }
                 },
-                random.nextLong(least, 2 * least) + 2L * seat * syncNanos.getAsLong());
+                random.nextLong(least, 2 * least) + seat * voteNanos);
     }
 
     private void run(Runnable task) {

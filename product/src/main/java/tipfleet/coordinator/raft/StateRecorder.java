@@ -1,6 +1,5 @@
 package tipfleet.coordinator.raft;
 
-import java.util.List;
 import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -20,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * generation 3 while generation 2 runs on. Every later record of 2 ranks below those of 3, so the next founding would lose it.
  *
  * <p>A generation may have been founded without the archive, and so know nothing of a restore or of replaced nodes. So before its first
- * record, and after a failure, the leader stores the claim and reads the newest record, as a founder does.
+ * record, and after a failure, the leader stores the claim and reads the newest record, as a founder does. A record of its own generation
+ * shows that this has been done.
  */
 final class StateRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(StateRecorder.class);
@@ -84,6 +84,17 @@ final class StateRecorder {
         if (checked) {
             record();
         } else {
+            ArchiveCall.then(archive.newestSoundRecord(), thread, this::claimUnlessOwn, this::failed);
+        }
+    }
+
+    private void claimUnlessOwn(Optional<Checkpoint> newest) {
+        if (stopped) {
+            return;
+        }
+        if (newest.isPresent() && newest.get().position().generation() == generation.number() && !isLeftBy(newest.get())) {
+            record();
+        } else {
             ArchiveCall.then(
                     archive.writeClaim(generation).thenCompose(_ -> archive.newestSoundRecord()),
                     thread,
@@ -92,23 +103,26 @@ final class StateRecorder {
         }
     }
 
+    private boolean isLeftBy(Checkpoint record) {
+        StateFunctions states = member.states();
+        return Candidates.isLeft(states.restores(committed.get().state()), states.restores(record.state()));
+    }
+
     private void check(Optional<Checkpoint> newest) {
         if (stopped) {
             return;
         }
-        StateFunctions states = member.states();
-        List<Long> own = states.restores(committed.get().state());
-        if (newest.isPresent() && Candidates.isLeft(own, states.restores(newest.get().state()))) {
+        if (newest.filter(this::isLeftBy).isPresent()) {
             successor.foundAbove(0, "the fleet has been restored without it");
         } else if (1 + member.peers().heardSinceLastMove() < member.group().majority()) {
             failed("most nodes have been silent since one was replaced");
         } else {
-            checked = true;
             record();
         }
     }
 
     private void record() {
+        checked = true;
         long number = wanted;
         Checkpoint record = committed.get();
         ArchiveCall.then(

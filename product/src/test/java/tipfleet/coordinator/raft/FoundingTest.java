@@ -23,6 +23,16 @@ class FoundingTest {
     private final int first = a.member().status().generationNumber();
 
     @Test
+    void aFounderStaysWithAnArchiveThatIsSlowButAnswers() {
+        SimulatedCluster slow = SimulatedCluster.started(3, 1);
+        slow.archive.shortestCallNanos = SimulatedCluster.millis(6000);
+        slow.machines.forEach(SimulatedMachine::crash);
+        slow.machines.forEach(SimulatedMachine::start);
+
+        slow.awaitProgress(30_000);
+    }
+
+    @Test
     void withoutTheArchiveEveryMemberMustAnswerASecondTime() {
         cluster.archive.away = true;
         cluster.drop = (from, to, message) -> message instanceof Stopped stopped && stopped.again();

@@ -17,6 +17,7 @@ public class SimulatedArchive implements RecoveryArchive {
 
     boolean away;
     boolean readOnly;
+    long shortestCallNanos;
     long longestCallNanos = TimeUnit.MILLISECONDS.toNanos(5);
     /** Plants the bug "the founder does not read the records". */
     boolean hidesRecords;
@@ -126,6 +127,6 @@ public class SimulatedArchive implements RecoveryArchive {
     }
 
     private long halfACall() {
-        return random.nextLong(longestCallNanos() / 2);
+        return shortestCallNanos / 2 + random.nextLong(longestCallNanos() / 2);
     }
 }
