@@ -113,7 +113,7 @@ final class Grants {
                 renewal,
                 member.state,
                 served.epoch(),
-                log.tipBeforeWaitingChoice(),
+                log.state().tipBeforeWaitingChoice(),
                 urgent,
                 log.state().tooDeepFork() != null,
                 log.chain().version(),

@@ -8,7 +8,6 @@ import tipfleet.protocol.chain.Chain;
 import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.ChainUpdate;
 import tipfleet.protocol.chain.Registered;
-import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.log.Command;
 import tipfleet.protocol.log.Outcome;
 import tipfleet.protocol.log.ReplicatedState;
@@ -22,7 +21,6 @@ final class Replay {
     private List<ChainEvent> recentEvents = List.of();
     private List<Registered> headBranch = List.of();
     private List<Registered> successors = List.of();
-    private @Nullable Tip tipBeforeChoice;
     private long tipOrder;
     private long behindSince = Timing.LONG_AGO;
 
@@ -33,7 +31,6 @@ final class Replay {
             List<ChainEvent> events = new ArrayList<>(recentEvents);
             events.add(event);
             recentEvents = List.copyOf(events.subList(Math.max(0, events.size() - RECENT_EVENTS), events.size()));
-            tipBeforeChoice = event instanceof ChainEvent.TipMoved ? before.tip() : tipBeforeChoice;
             behindSince = event instanceof ChainEvent.TipMoved || successors.isEmpty() ? now : behindSince;
             study();
         } else if (chain().version() != before.version()) {
@@ -44,7 +41,6 @@ final class Replay {
 
     void restore(ReplicatedState.Snapshot snapshot, long now) {
         state = new ReplicatedState(snapshot);
-        tipBeforeChoice = null;
         startOver(now);
     }
 
@@ -54,12 +50,6 @@ final class Replay {
 
     Chain chain() {
         return state.chain();
-    }
-
-    /** The tip that is served while the last choice waits for its start. Null if none waits, or this node did not see it made. */
-    @Nullable
-    Tip tipBeforeWaitingChoice() {
-        return state.isStarted() ? null : tipBeforeChoice;
     }
 
     long tipOrder() {

@@ -1,5 +1,6 @@
 package tipfleet.protocol.log;
 
+import tipfleet.protocol.chain.Tip;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -29,6 +30,7 @@ public final class ReplicatedState {
     private long term;
     private Chain chain;
     private @Nullable TipId started;
+    private @Nullable Tip startedTip;
     private @Nullable BlockInfo tooDeepFork;
 
     /**
@@ -36,6 +38,7 @@ public final class ReplicatedState {
      *
      * @param tooDeepFork the last block that the ledger was said to stand on and the tip cannot reach, if none has been
      *     registered since
+     * @param startedTip the tip that {@code started} names. Release 0.5.0 drops it, and no command depends on it
      */
     public record Snapshot(
             long term,
@@ -43,16 +46,17 @@ public final class ReplicatedState {
             @Nullable TipId started,
             RosterTable.Contents roster,
             List<String> drained,
-            @Nullable BlockInfo tooDeepFork) {
+            @Nullable BlockInfo tooDeepFork,
+            @Nullable Tip startedTip) {
         public static final Snapshot EMPTY = of(Chain.EMPTY, List.of());
 
         /** A state with no start and no replicas. The replicas join again by themselves. */
         public static Snapshot of(Chain chain, List<String> drained) {
-            return new Snapshot(0, chain, null, RosterTable.Contents.EMPTY, drained, null);
+            return new Snapshot(0, chain, null, RosterTable.Contents.EMPTY, drained, null, null);
         }
 
         public Snapshot withChain(Chain newer) {
-            return new Snapshot(term, newer, started, roster, drained, tooDeepFork);
+            return new Snapshot(term, newer, started, roster, drained, tooDeepFork, startedTip);
         }
     }
 
@@ -60,13 +64,14 @@ public final class ReplicatedState {
         term = snapshot.term();
         chain = snapshot.chain();
         started = snapshot.started();
+        startedTip = snapshot.startedTip();
         roster = new RosterTable(snapshot.roster());
         drained.addAll(snapshot.drained());
         tooDeepFork = snapshot.tooDeepFork();
     }
 
     public Snapshot snapshot() {
-        return new Snapshot(term, chain, started, roster.contents(), List.copyOf(drained), tooDeepFork);
+        return new Snapshot(term, chain, started, roster.contents(), List.copyOf(drained), tooDeepFork, startedTip);
     }
 
     public Outcome apply(Command command) {
@@ -75,7 +80,7 @@ public final class ReplicatedState {
             case Command.RegisterBlock register -> register(register);
             case Command.ChooseTip choice -> isCurrent(choice) ? advance(choice.move()) : new Outcome.Ignored();
             case Command.StartTip start ->
-                applyIf(start.term() == term && start.epoch() == chain.epoch(), () -> started = chosen());
+                applyIf(start.term() == term && start.epoch() == chain.epoch(), this::start);
             case Command.ChangeRoster batch ->
                 applyIf(batch.term() == term, () -> roster.change(batch.changes(), batch.forgotten()));
             case Command.Drain drain ->
@@ -102,6 +107,11 @@ public final class ReplicatedState {
         return chosen().equals(started);
     }
 
+    /** The tip that is served while the last choice waits for its start. Null if none waits. */
+    public @Nullable Tip tipBeforeWaitingChoice() {
+        return isStarted() ? null : startedTip;
+    }
+
     /** Only {@link #apply} may change it. */
     public RosterTable roster() {
         return roster;
@@ -117,6 +127,11 @@ public final class ReplicatedState {
 
     private TipId chosen() {
         return TipId.of(Terms.generation(term), chain.tip());
+    }
+
+    private void start() {
+        started = chosen();
+        startedTip = chain.tip();
     }
 
     private void begin(long next) {

@@ -1,5 +1,6 @@
 package tipfleet.protocol.message;
 
+import tipfleet.protocol.ledger.Hash;
 import java.util.List;
 
 /**
@@ -13,15 +14,17 @@ import java.util.List;
  * @param complete whether it also has every abandoned block that was ever served, or knows that the archive has
  * @param applied how many entries of the settled log it knows to be sealed in the archive
  * @param released whether it has let some of those abandoned blocks go, so that no peer can get them from it
+ * @param abandoned the held blocks of that chain's tree that were served, and are off its tip's branch
  */
 public record Holdings(
-        long lastFork, long newest, List<Long> orders, boolean complete, long applied, boolean released) {
+        long lastFork, long newest, List<Long> orders, boolean complete, long applied, boolean released, List<Hash> abandoned) {
     public Holdings {
         orders = List.copyOf(orders);
+        abandoned = List.copyOf(abandoned);
     }
 
     public Holdings(long lastFork, long newest, List<Long> orders, boolean complete, long applied) {
-        this(lastFork, newest, orders, complete, applied, false);
+        this(lastFork, newest, orders, complete, applied, false, List.of());
     }
 
     /** Whether the tip of this order is held. Everyone holds the tip before the first, whose order is 0. */

@@ -216,6 +216,11 @@ public record ImportPlan(
                 }
             }
         }
+        List<Registered> tipBranch = chain.tipBranch();
+        List<Hash> abandoned = chain.blocks().stream()
+                .filter(entry -> entry.served() && held.contains(entry.hash()) && !tipBranch.contains(entry))
+                .map(Registered::hash)
+                .toList();
         long newest = 0;
         for (Registered entry : chain.headBranch()) {
             newest = held.contains(entry.hash()) ? entry.order() : newest;
@@ -226,7 +231,8 @@ public record ImportPlan(
                 orders,
                 complete,
                 contents.sealed(),
-                !contents.released().isEmpty());
+                !contents.released().isEmpty(),
+                abandoned);
     }
 
     private static long size(Collection<BlockInfo> blocks) {

@@ -167,7 +167,7 @@ public final class ReplicaSession {
             tips.clear();
         } else if (tip != null && holdsTip()) {
             tips.chosen(tip);
-            if (startedTip != null && startedTip.epoch() >= servedEpoch && isBelowTip(startedTip)) {
+            if (startedTip != null && startedTip.epoch() >= servedEpoch && holdsEarlier(startedTip, holdings)) {
                 tips.stillServed(startedTip);
             }
         }
@@ -291,9 +291,12 @@ public final class ReplicaSession {
         return state == ReplicaState.SERVING && tips.reach(servedEpoch) ? null : Refusal.CATCHING_UP;
     }
 
-    /** Whoever holds the tip holds such a block too. */
-    private boolean isBelowTip(Tip earlier) {
-        return chain.tipBranch().stream().anyMatch(entry -> entry.block().equals(earlier.block()));
+    /** Whoever holds the tip holds its ancestors too, but has a snapshot of none below the root. */
+    private boolean holdsEarlier(Tip earlier, Holdings held) {
+        Hash block = earlier.block().hash();
+        return (chain.root() != null && chain.root().hash().equals(block))
+                || chain.tipBranch().stream().anyMatch(entry -> entry.hash().equals(block))
+                || (chain.find(block) != null && held.abandoned().contains(block));
     }
 
     private boolean holdsTip() {

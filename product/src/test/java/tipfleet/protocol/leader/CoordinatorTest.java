@@ -372,7 +372,7 @@ class CoordinatorTest implements Effects {
         restarted.renew(false);
         assertThat(restarted.lastGrant().state()).isEqualTo(ReplicaState.CATCHING_UP);
 
-        first.holdings = new Holdings(all.lastFork(), all.newest(), all.orders(), true, 0, true);
+        first.holdings = new Holdings(all.lastFork(), all.newest(), all.orders(), true, 0, true, List.of());
         first.renew(false);
         restarted.renew(false);
 

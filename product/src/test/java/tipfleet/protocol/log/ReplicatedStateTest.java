@@ -108,6 +108,21 @@ class ReplicatedStateTest {
         assertThat(restored.apply(new Command.Drain("replica-0", true))).isEqualTo(new Outcome.Ignored());
     }
 
+    @Test
+    void aNodeThatRestartsWhileAChoiceWaitsKnowsTheTipThatIsServed() {
+        state.apply(moveTip(first));
+        state.apply(new Command.StartTip(1, 1));
+        BlockInfo next = blocks.childOf(first);
+        register(next);
+        state.apply(moveTip(next));
+
+        ReplicatedState restored = new ReplicatedState(state.snapshot());
+
+        assertThat(restored.tipBeforeWaitingChoice().block()).isEqualTo(first);
+        restored.apply(new Command.StartTip(1, 2));
+        assertThat(restored.tipBeforeWaitingChoice()).isNull();
+    }
+
     private Outcome register(BlockInfo block) {
         return state.apply(new Command.RegisterBlock(block, 64));
     }

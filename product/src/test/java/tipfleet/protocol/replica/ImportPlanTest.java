@@ -44,6 +44,17 @@ class ImportPlanTest {
     }
 
     @Test
+    void anAbandonedTipIsHeldOnlyWithItsAncestors() {
+        BlockInfo first = chain.serve(chain.add(null));
+        BlockInfo below = chain.add(first);
+        BlockInfo abandoned = chain.serve(chain.add(below));
+        BlockInfo rival = chain.serve(chain.add(first));
+
+        assertThat(plan(first, below, abandoned, rival).holdings().abandoned()).contains(abandoned.hash());
+        assertThat(plan(first, abandoned, rival).holdings().abandoned()).isEmpty();
+    }
+
+    @Test
     void forkDuringAHeldTipPushesOutTheDeadBranch() {
         BlockInfo first = chain.add(null);
         BlockInfo tip = chain.serve(chain.add(first));

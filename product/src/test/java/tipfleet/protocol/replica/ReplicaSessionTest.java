@@ -1,5 +1,9 @@
 package tipfleet.protocol.replica;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tipfleet.protocol.ledger.Hash;
+import tipfleet.protocol.chain.BlockInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.protocol.Timing.MILLISECOND;
 import static tipfleet.protocol.Timing.SECOND;
@@ -282,17 +286,35 @@ class ReplicaSessionTest implements SessionEffects {
         assertThat(standing.isReady(now)).isTrue();
     }
 
-    @Test
-    void itDoesSoTooIfTheChoiceIsAFork() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itDoesSoTooIfTheChoiceIsAForkAndItHasThatBlock(boolean hasIt) {
         startedTip = chooseNext();
         servedEpoch = startedTip.epoch();
         chain.serve(chain.add(first.block()));
         start(StampedChain.EMPTY);
+        List<Hash> abandoned = hasIt ? List.of(startedTip.block().hash()) : List.of();
+        long order = chain.get().tipOrder();
+        session.holdingsChanged(new Holdings(0, order, List.of(order), hasIt, 0, false, abandoned), now);
         grant(1);
 
         read(startedTip);
 
-        KnownIssue.shows(() -> assertThat(decisions).containsExactly(new Confirmation.Confirmed(startedTip)));
+        assertThat(decisions).containsExactly(hasIt ? new Confirmation.Confirmed(startedTip) : Refusal.UNKNOWN_TIP);
+    }
+
+    @Test
+    void itDoesSoTooIfTheChoiceMakesThatTipTheRoot() {
+        readAfterAChoiceThatIsAheadBy(16);
+
+        assertThat(decisions).containsExactly(new Confirmation.Confirmed(first));
+    }
+
+    @Test
+    void itDoesSoTooIfTheChoiceMakesALaterBlockFinal() {
+        readAfterAChoiceThatIsAheadBy(17);
+
+        KnownIssue.shows(() -> assertThat(decisions).containsExactly(new Confirmation.Confirmed(first)));
     }
 
     @Test
@@ -311,6 +333,18 @@ class ReplicaSessionTest implements SessionEffects {
         session = new ReplicaSession("replica-0", new ReplicaAddresses(endpoint, endpoint, endpoint), 1, stored, this);
         holdAll();
         announce(1);
+    }
+
+    private void readAfterAChoiceThatIsAheadBy(int blocks) {
+        BlockInfo head = first.block();
+        for (int added = 0; added < blocks; added++) {
+            head = chain.add(head);
+        }
+        chain.serve(head);
+        startedTip = first;
+        start(StampedChain.EMPTY);
+        grant(1);
+        read(first);
     }
 
     private Tip chooseNext() {
