@@ -8,7 +8,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tipfleet.runtime.control.AdminClient;
 import tipfleet.runtime.control.FleetView;
-import tipfleet.runtime.os.SetupException;
 
 @Command(
         name = "restore",
@@ -40,7 +39,7 @@ final class RestoreCommand implements Callable<Integer> {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         for (; view.leader() == null; view = admin.fleet()) {
             if (System.nanoTime() - deadline > 0) {
-                throw new SetupException("the coordinator has no leader yet, and goes on trying for a minute. "
+                throw new IOException("the coordinator has no leader yet, and goes on trying for a minute. "
                         + view.source() + " says: "
                         + view.alarms().stream().map(FleetView.Alarm::message).collect(Collectors.joining("; ")));
             }

@@ -122,6 +122,8 @@ class AdminIT {
             /v1/drain             | {"drained": true}                                   | 400 | replica
             /v1/drain             | {"replica": "replica-0"}                            | 400 | drained
             /v1/drain             | null                                                | 400 | body
+            /v1/drain?undo=true   | {"replica": "replica-0", "drained": true}           | 400 | undo
+            /v1/restore?dry-run   | {}                                                  | 400 | dry-run
             /v1/members/replace   | {"seat": "nobody", "address": "127.0.0.1:9"}        | 404 | nobody
             /v1/members/replace   | {"seat": "coordinator-0", "address": "no-port"}     | 400 | HOST:PORT
             /v1/members/replace   | {"seat": "coordinator-0", "address": "a b/c:9"}     | 400 | host

@@ -69,7 +69,7 @@ class RestoreIT {
 
         Launcher.Result restore = restore();
 
-        assertThat(restore.status()).isNotZero();
+        assertThat(restore.status()).isOne();
         assertThat(restore.err()).contains("lacks entry 0 of the settled log");
     }
 

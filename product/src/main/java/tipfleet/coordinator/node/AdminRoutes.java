@@ -75,6 +75,7 @@ final class AdminRoutes {
     }
 
     private void fleet(ApiCall call) throws IOException, InterruptedException {
+        call.allowOnlyParameters(LOCAL);
         Optional<URI> leader = atLeader(call, "/v1/fleet");
         FleetView view = leader.isPresent() ? leadersView(leader.get()) : null;
         call.setHeader("Cache-Control", "no-store");
@@ -91,6 +92,7 @@ final class AdminRoutes {
     }
 
     private void drain(ApiCall call) throws IOException, InterruptedException {
+        call.allowOnlyParameters(LOCAL);
         Drain drain = required("the body", call.json(Drain.class));
         required("replica", drain.replica());
         required("drained", drain.drained());
@@ -119,6 +121,7 @@ final class AdminRoutes {
     }
 
     private void replace(ApiCall call) throws IOException, InterruptedException {
+        call.allowOnlyParameters();
         Replacement replacement = required("the body", call.json(Replacement.class));
         String seat = knownSeat(replacement.seat());
         Move move;
@@ -155,6 +158,7 @@ final class AdminRoutes {
     }
 
     private void restore(ApiCall call) throws IOException {
+        call.allowOnlyParameters();
         LOG.warn("an operator has asked for a restore from the archive");
         if (member.status().role() == MemberStatus.Role.BLANK) {
             try {

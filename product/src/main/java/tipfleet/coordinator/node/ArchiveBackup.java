@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.storage.archive.RecoveryKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -21,7 +22,6 @@ import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.history.ArchivedCatalogs;
 import tipfleet.storage.history.ArchivedLog;
 import tipfleet.storage.history.HistoryCopy;
@@ -89,7 +89,7 @@ public final class ArchiveBackup {
         history.commit();
         copy.put(record.key(), record.content().array(), TIMEOUT);
 
-        for (String older : keys(copy, ArchiveKeys.RECORDS)) {
+        for (String older : RecoveryKeys.RECORDS.all(copy, TIMEOUT)) {
             if (older.compareTo(record.key()) > 0) {
                 copy.delete(older, TIMEOUT);
             }
@@ -125,12 +125,12 @@ public final class ArchiveBackup {
         } else if (!marked.get().equals(fleet)) {
             throw refusal("belongs to another fleet");
         }
-        List<String> claims = keys(copy, ArchiveKeys.CLAIMS).stream()
+        List<String> claims = RecoveryKeys.CLAIMS.all(copy, TIMEOUT).stream()
                 .filter(key -> ArchiveKeys.claimGeneration(key) > 0)
                 .toList();
-        List<String> records = keys(copy, ArchiveKeys.RECORDS);
-        List<String> sources = keys(source, ArchiveKeys.RECORDS);
-        if (!keys(source, ArchiveKeys.CLAIMS).containsAll(claims)) {
+        List<String> records = RecoveryKeys.RECORDS.all(copy, TIMEOUT);
+        List<String> sources = RecoveryKeys.RECORDS.all(source, TIMEOUT);
+        if (!RecoveryKeys.CLAIMS.all(source, TIMEOUT).containsAll(claims)) {
             throw refusal("has had a coordinator that the source does not know of, so it may be a live archive");
         } else if (!records.isEmpty()
                 && (sources.isEmpty() || records.getFirst().compareTo(sources.getFirst()) < 0)) {
@@ -164,9 +164,5 @@ public final class ArchiveBackup {
 
     private SetupException refusal(String reason) {
         return new SetupException(copy + " " + reason + ". Nothing there was changed; copy to an empty place");
-    }
-
-    private static List<String> keys(ObjectStore store, String prefix) throws IOException {
-        return store.listAll(prefix, TIMEOUT).stream().map(StoredObject::key).toList();
     }
 }

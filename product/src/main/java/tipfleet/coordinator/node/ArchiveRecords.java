@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.storage.archive.RecoveryKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -26,7 +27,6 @@ import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.archive.StoredObject;
 
 /**
  * Claims and records as objects in the archive. Safe for any thread.
@@ -90,8 +90,8 @@ public final class ArchiveRecords implements RecoveryArchive {
     @Override
     public CompletableFuture<Optional<Checkpoint>> newestSoundRecord() {
         return call(() -> {
-            for (StoredObject object : archive.list(ArchiveKeys.RECORDS, null, RECORDS_KEPT, TIMEOUT)) {
-                Optional<Stored> stored = read(archive, object.key());
+            for (String key : RecoveryKeys.RECORDS.newest(archive, RECORDS_KEPT, TIMEOUT)) {
+                Optional<Stored> stored = read(archive, key);
                 if (stored.isPresent()) {
                     return stored.map(Stored::record);
                 }
@@ -137,11 +137,11 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     /** An older record is no substitute for a damaged one, since a later tip may have been served. */
     static @Nullable Stored newestStored(ObjectStore archive, LogPosition after) throws IOException {
-        List<StoredObject> newest = archive.list(ArchiveKeys.RECORDS, null, 1, TIMEOUT);
-        if (newest.isEmpty() || !position(newest.getFirst().key()).isAfter(after)) {
+        List<String> newest = RecoveryKeys.RECORDS.newest(archive, 1, TIMEOUT);
+        if (newest.isEmpty() || !position(newest.getFirst()).isAfter(after)) {
             return null;
         }
-        String key = newest.getFirst().key();
+        String key = newest.getFirst();
         return read(archive, key).orElseThrow(() -> new DamagedRecordException(key));
     }
 
@@ -176,8 +176,7 @@ public final class ArchiveRecords implements RecoveryArchive {
     }
 
     private int highestRival(@Nullable Generation own) throws IOException {
-        return archive.list(ArchiveKeys.CLAIMS, null, 2, TIMEOUT).stream()
-                .map(StoredObject::key)
+        return RecoveryKeys.CLAIMS.newest(archive, 2, TIMEOUT).stream()
                 .filter(key -> own == null || !key.equals(key(own)))
                 .mapToInt(key -> Math.toIntExact(ArchiveKeys.claimGeneration(key)))
                 .max()
@@ -191,9 +190,9 @@ public final class ArchiveRecords implements RecoveryArchive {
 
     private void collect() {
         try {
-            List<StoredObject> records = archive.list(ArchiveKeys.RECORDS, null, LONGEST_LISTING, TIMEOUT);
-            for (StoredObject old : records.subList(Math.min(RECORDS_KEPT, records.size()), records.size())) {
-                archive.delete(old.key(), TIMEOUT);
+            List<String> records = RecoveryKeys.RECORDS.newest(archive, LONGEST_LISTING, TIMEOUT);
+            for (String old : records.subList(Math.min(RECORDS_KEPT, records.size()), records.size())) {
+                archive.delete(old, TIMEOUT);
             }
         } catch (IOException e) {
             LOG.warn("cannot delete old records from the archive, and will try again later: {}", e.getMessage());

@@ -1,5 +1,6 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.storage.archive.RecoveryKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -11,7 +12,6 @@ import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
-import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.history.ArchivedLog;
 
 /**
@@ -37,7 +37,7 @@ final class UpgradeArchive {
     FleetId markUnused() throws IOException {
         long drawn = FleetId.random().bits() << Integer.SIZE | Integer.toUnsignedLong(signature);
         FleetId fleet = archive.mark(new FleetId(drawn), TIMEOUT);
-        if (!archive.of(fleet).list(ArchiveKeys.RECORDS, null, 1, TIMEOUT).isEmpty()) {
+        if (!RecoveryKeys.RECORDS.newest(archive.of(fleet), 1, TIMEOUT).isEmpty()) {
             throw used(fleet);
         }
         return fleet;

@@ -10,7 +10,10 @@ final class ArchiveProbe {
     private static final Generation NO_GENERATION = new Generation(0, 0);
     private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
+    private static final long FAILURE_REMEMBERED_NANOS = SECONDS.toNanos(60);
+
     private final MemberContext member;
+    private long failedUntilNanos = Long.MIN_VALUE;
     private boolean busy;
     private boolean tried;
     private boolean succeeded;
@@ -48,6 +51,15 @@ final class ArchiveProbe {
     /** Whether a try has ended since a peer began to have trouble. */
     boolean hasTried() {
         return tried;
+    }
+
+    /** Called on each tick while this member leads. */
+    void led(boolean failingToRecord) {
+        failedUntilNanos = failingToRecord ? member.nanos() + FAILURE_REMEMBERED_NANOS : Long.MIN_VALUE;
+    }
+
+    boolean failedToRecord() {
+        return member.nanos() < failedUntilNanos;
     }
 
     private void ended(boolean well) {

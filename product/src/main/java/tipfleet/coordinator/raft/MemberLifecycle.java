@@ -96,6 +96,9 @@ final class MemberLifecycle {
                 recovery.tick();
             }
         });
+        if (status.role() == Role.LEADER) {
+            archiveProbe.led(status.archiveTrouble() != null);
+        }
         archiveProbe.tick(log.position());
         obstacle = recovery == null ? null : recovery.obstacle();
         announce();
@@ -340,6 +343,7 @@ final class MemberLifecycle {
                 running != null ? running.archiveTrouble() : recovery == null ? null : recovery.archiveTrouble(),
                 archiveProbe.succeeded(),
                 !archiveProbe.hasTried(),
+                archiveProbe.failedToRecord(),
                 Release.VERSION);
     }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param archiveTrouble why it could not write its last record as leader, or use the archive in its last founding
  * @param reachesArchive it has just used the archive, which it tries only while a peer has trouble with it
  * @param owesArchiveTry no such try has ended yet. Nodes of 0.5.0 make none, and give false
+ * @param failedToRecord its own last record failed, not long ago. The archive may take the tiny object of a try, and no record
  * @param version its release
  */
 public record MemberStatus(
@@ -37,6 +38,7 @@ public record MemberStatus(
         @Nullable String archiveTrouble,
         boolean reachesArchive,
         boolean owesArchiveTry,
+        boolean failedToRecord,
         String version) {
     public enum Role {
         /** It waits to rejoin or found, and has no log or a damaged one. */

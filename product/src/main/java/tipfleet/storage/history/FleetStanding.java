@@ -1,5 +1,6 @@
 package tipfleet.storage.history;
 
+import tipfleet.storage.archive.RecoveryKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -7,7 +8,6 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
-import tipfleet.storage.archive.StoredObject;
 
 /**
  * What history's work must know of the coordinator. A replica that is cut off may be of a history that a restore has ended, and it
@@ -51,8 +51,8 @@ public final class FleetStanding {
     /** The lease covers a restore that has written no record yet, and the record covers old coordinators that run on. */
     void requireRightToPublish() throws IOException {
         Heard now = heard;
-        for (StoredObject newest : archive.list(ArchiveKeys.RECORDS, null, 1, TIMEOUT)) {
-            if (ArchiveKeys.recordPosition(newest.key()).generation() > now.generation()) {
+        for (String newest : RecoveryKeys.RECORDS.newest(archive, 1, TIMEOUT)) {
+            if (ArchiveKeys.recordPosition(newest).generation() > now.generation()) {
                 throw new IOException("no catalog is published, since the archive is in use by a later generation");
             }
         }

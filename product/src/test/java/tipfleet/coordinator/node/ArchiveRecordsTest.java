@@ -1,5 +1,7 @@
 package tipfleet.coordinator.node;
 
+import tipfleet.storage.archive.StoredObject;
+import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +86,48 @@ class ArchiveRecordsTest {
             assertDamaged(key, Arrays.copyOf(sound, at));
         }
         assertDamaged(key, archive.get(ArchiveKeys.record(1, 2, 3), TIMEOUT).orElseThrow());
+    }
+
+    @Test
+    void objectsWithOtherNamesAmongTheClaimsAndRecordsChangeNothing() throws IOException {
+        for (String name : List.of("0", "README", "Thumbs.db", "ffff", "0000000000000000-0000000000000000")) {
+            archive.put(ArchiveKeys.CLAIMS + name, new byte[0], TIMEOUT);
+            archive.put(ArchiveKeys.RECORDS + name, new byte[0], TIMEOUT);
+        }
+        archive.put(ArchiveKeys.record(7, 2, 3) + ".partial", new byte[0], TIMEOUT);
+        records.writeClaim(new Generation(4, 1)).join();
+        records.writeClaim(OWN).join();
+
+        Checkpoint record = write(7, 2, 2);
+
+        assertThat(list(LogPosition.START)).isEqualTo(new Listing(4, record));
+    }
+
+    @Test
+    void theRecordBeforeADamagedOneStillNamesTheRestores() throws IOException {
+        Checkpoint sound = write(1, 2, 3);
+        archive.put(ArchiveKeys.record(1, 2, 4), new byte[1], TIMEOUT);
+
+        assertThat(records.newestSoundRecord().join()).contains(sound);
+    }
+
+    @Test
+    void aRestoreRefusesAGapInTheLogThatNoReplicaThatAnsweredCanFill() throws IOException {
+        serve(10, 1);
+        Bytes oldReplica = StateEncoding.encode(ledger.get());
+        BlockInfo tip = ledger.get().tip().block();
+        for (int index = 0; index < 300; index++) {
+            tip = ledger.serve(ledger.add(tip));
+            write(1, 2, index);
+        }
+        for (StoredObject page : archive.listAll(LogPages.PREFIX, TIMEOUT)) {
+            archive.delete(page.key(), TIMEOUT);
+        }
+        Checkpoint seed = record(1, 2, 300);
+        Bytes freshReplica = StateEncoding.encode(ledger.get());
+
+        assertThat(records.admit(seed, new Founder(true, List.of(oldReplica))).join()).isPresent();
+        assertThat(records.admit(seed, new Founder(true, List.of(freshReplica))).join()).isEmpty();
     }
 
     @Test

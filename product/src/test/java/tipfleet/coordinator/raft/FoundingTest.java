@@ -23,6 +23,16 @@ class FoundingTest {
     private final int first = a.member().status().generationNumber();
 
     @Test
+    void leadershipComesToRestIfTheArchiveTakesClaimsButNoRecords() {
+        SimulatedCluster full = SimulatedCluster.started(3, 1);
+        full.archive.refusesRecords = true;
+
+        full.run(30_000);
+
+        assertThat(full.history.termsLed).hasSizeLessThanOrEqualTo(3);
+    }
+
+    @Test
     void aFounderStaysWithAnArchiveThatIsSlowButAnswers() {
         SimulatedCluster slow = SimulatedCluster.started(3, 1);
         slow.archive.shortestCallNanos = SimulatedCluster.millis(6000);

@@ -17,6 +17,7 @@ public class SimulatedArchive implements RecoveryArchive {
 
     boolean away;
     boolean readOnly;
+    boolean refusesRecords;
     long shortestCallNanos;
     long longestCallNanos = TimeUnit.MILLISECONDS.toNanos(5);
     /** Plants the bug "the founder does not read the records". */
@@ -58,6 +59,9 @@ public class SimulatedArchive implements RecoveryArchive {
 
     @Override
     public CompletableFuture<Integer> writeRecord(Checkpoint record) {
+        if (refusesRecords) {
+            return CompletableFuture.failedFuture(new IOException("the archive is full"));
+        }
         return write(() -> {
             newest = newest == null || record.position().isAfter(newest.position()) ? record : newest;
             return claims.stream().mapToInt(Generation::number).max().orElse(0);
