@@ -83,8 +83,8 @@ final class RestoresModel implements StateExplorer.State<RestoresModel>, Cloneab
 
     private final Flaw flaw;
     private final int highestNumber;
-    private List<Site> sites = List.of(
-            new Site(1, Phase.RECORDING, FIRST, Log.BLANK), new Site(0, Phase.STOPPED, Log.BLANK, Log.BLANK));
+    private List<Site> sites =
+            List.of(new Site(1, Phase.RECORDING, FIRST, Log.BLANK), new Site(0, Phase.STOPPED, Log.BLANK, Log.BLANK));
     private Archive archive = new Archive(claimBit(OLD, 1), FIRST);
     private int restoreNumbers;
     private int commits;

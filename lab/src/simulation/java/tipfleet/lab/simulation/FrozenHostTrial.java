@@ -14,7 +14,7 @@ record FrozenHostTrial(boolean leases) implements Trial {
     @Override
     public Optional<String> apply(long seed) {
         Setup setup = Setup.of(3).withQueryGap(10 * MILLISECOND);
-        return Violation.of(() -> run(World.serving(leases ? setup : setup.withoutLeases(), seed)));
+        return Violation.of(() -> run(World.serving(setup.withLeases(leases), seed)));
     }
 
     private static void run(World world) {

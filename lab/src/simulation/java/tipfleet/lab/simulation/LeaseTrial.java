@@ -21,7 +21,7 @@ final class LeaseTrial implements Trial {
     }
 
     private static void run(long seed) {
-        World world = World.serving(Setup.of(3).withQueryGap(10 * MILLISECOND), seed);
+        World world = World.serving(Setup.of(3).withLeases(true).withQueryGap(10 * MILLISECOND), seed);
         world.importTime = (_, _) -> world.scheduler.millis(1, 10);
         Faults faults = new Faults(world);
         for (int round = 0; round < ROUNDS; round++) {

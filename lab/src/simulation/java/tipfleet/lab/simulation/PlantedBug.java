@@ -108,14 +108,20 @@ enum PlantedBug {
             "P5",
             replica("ImportPlan", "chain.blocks().stream().filter(Registered::served).toList()", "chain.tipBranch()")),
     CHOICE_NOT_RECORDED("P5", RestoreTrial.class, leader("TipChange", "if (chosen) { writeRecord(now); }", "")),
-    FOUNDER_IGNORES_THE_RECORD(
-            "P2", RestoreTrial.OnRealRaft.class, candidates("if (found != null)", "if (false)")),
-    FOUNDER_IGNORES_THE_REPLICAS("P2", RecoveryScenario.MissedByTheArchive.class, founding("candidates.addChain(chain);", "")),
+    FOUNDER_IGNORES_THE_RECORD("P2", RestoreTrial.OnRealRaft.class, candidates("if (found != null)", "if (false)")),
+    FOUNDER_IGNORES_THE_REPLICAS(
+            "P2", RecoveryScenario.MissedByTheArchive.class, founding("candidates.addChain(chain);", "")),
     FOUNDER_IGNORES_OTHER_LOGS(
-            "P2", RecoveryScenario.MissedByTheArchive.class, founding("addLog(peer, stopped.state(),", "addLog(peer, null,")),
+            "P2",
+            RecoveryScenario.MissedByTheArchive.class,
+            founding("addLog(peer, stopped.state(),", "addLog(peer, null,")),
     MAJORITY_STANDS_IN_FOR_THE_ARCHIVE(
             "P2", RecoveryScenario.MissedByTheArchive.class, founding("|| !silentMembers().isEmpty() ||", "||")),
-    GENERATION_NUMBER_USED_AGAIN("P2", RecoveryScenario.class, founding("taken >= generation.number()", "false"), new Edit("coordinator.raft.Generation", "WIDEST_LEAP = 1 << 16", "WIDEST_LEAP = 1")),
+    GENERATION_NUMBER_USED_AGAIN(
+            "P2",
+            RecoveryScenario.class,
+            founding("taken >= generation.number()", "false"),
+            new Edit("coordinator.raft.Generation", "WIDEST_LEAP = 1 << 16", "WIDEST_LEAP = 1")),
     SEEDED_NODE_ANSWERS_POLLS(
             "P2",
             RecoveryScenario.class,

@@ -15,12 +15,12 @@ class QuorumTrial implements Trial {
     static final class OnRealRaft extends QuorumTrial {
         @Override
         Setup setup(int replicas) {
-            return Setup.of(replicas).onRealRaft();
+            return Setup.of(replicas).withLeases(replicas % 3 == 0).onRealRaft();
         }
     }
 
     Setup setup(int replicas) {
-        return Setup.of(replicas);
+        return Setup.of(replicas).withLeases(replicas % 3 == 0);
     }
 
     @Override

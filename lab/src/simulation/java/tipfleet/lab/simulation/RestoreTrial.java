@@ -17,12 +17,12 @@ class RestoreTrial implements Trial {
     static final class OnRealRaft extends RestoreTrial {
         @Override
         Setup setup(int replicas) {
-            return Setup.of(replicas).onRealRaft();
+            return Setup.of(replicas).withLeases(replicas % 3 == 0).onRealRaft();
         }
     }
 
     Setup setup(int replicas) {
-        return Setup.of(replicas);
+        return Setup.of(replicas).withLeases(replicas % 3 == 0);
     }
 
     @Override

@@ -21,7 +21,8 @@ record Setup(
         boolean leases) {
     /** A fleet with the product's defaults. */
     static Setup of(int replicas) {
-        return new Setup(replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND, false, true);
+        return new Setup(
+                replicas, 3, Policy.DEFAULT, ImportPlan.Limits.DEFAULT, 100 * Timing.MILLISECOND, false, false);
     }
 
     Setup with(Policy other) {
@@ -32,8 +33,8 @@ record Setup(
         return new Setup(replicas, coordinators, policy, limits, nanos, realRaft, leases);
     }
 
-    Setup withoutLeases() {
-        return new Setup(replicas, coordinators, policy, limits, queryGapNanos, realRaft, false);
+    Setup withLeases(boolean taken) {
+        return new Setup(replicas, coordinators, policy, limits, queryGapNanos, realRaft, taken);
     }
 
     Setup onRealRaft() {

@@ -288,7 +288,9 @@ class CoordinatorFaultsIT {
     /** The newcomer's --coordinators stays as it was, like everyone's. */
     private void moveTo(List<String> command, int port) {
         command.set(command.indexOf("--port") + 1, Integer.toString(port));
-        command.set(command.indexOf("--data") + 1, folder.resolve("newcomer-" + port).toString());
+        command.set(
+                command.indexOf("--data") + 1,
+                folder.resolve("newcomer-" + port).toString());
     }
 
     private void awaitFollowerOn(int port) {

@@ -321,7 +321,7 @@ class FleetStoriesTest {
     void wholeFleetRestartsWhileEveryReplicaIsFarBehindWithItsMerges() {
         Setup usual = Setup.of(3);
         ImportPlan.Limits roomy = new ImportPlan.Limits(16, 1_000 * Ledger.BLOCK_BYTES);
-        world = World.serving(new Setup(3, 3, usual.policy(), roomy, SECOND, false, true), 1);
+        world = World.serving(new Setup(3, 3, usual.policy(), roomy, SECOND, false, false), 1);
         world.replicas.forEach(replica -> replica.importer.stopMerging());
         world.publish(150);
 

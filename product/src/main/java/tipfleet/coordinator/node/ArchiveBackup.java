@@ -1,6 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.storage.archive.RecoveryKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -22,6 +21,7 @@ import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.history.ArchivedCatalogs;
 import tipfleet.storage.history.ArchivedLog;
 import tipfleet.storage.history.HistoryCopy;

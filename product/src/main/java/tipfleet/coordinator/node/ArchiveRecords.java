@@ -1,6 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.storage.archive.RecoveryKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -27,6 +26,7 @@ import tipfleet.runtime.net.Codec;
 import tipfleet.runtime.os.ChecksummedFrames;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.RecoveryKeys;
 
 /**
  * Claims and records as objects in the archive. Safe for any thread.
@@ -121,7 +121,9 @@ public final class ArchiveRecords implements RecoveryArchive {
     @Override
     public CompletableFuture<Listing> list(Generation ownClaim, LogPosition have) {
         return call(() -> highestRival(ownClaim))
-                .thenCombine(call(() -> Optional.ofNullable(newestRecordAfter(have))), (rival, record) -> new Listing(rival, record.orElse(null)));
+                .thenCombine(
+                        call(() -> Optional.ofNullable(newestRecordAfter(have))),
+                        (rival, record) -> new Listing(rival, record.orElse(null)));
     }
 
     @Override

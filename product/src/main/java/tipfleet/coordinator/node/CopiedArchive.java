@@ -1,6 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.protocol.chain.GenerationStart;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.protocol.chain.Chain;
+import tipfleet.protocol.chain.GenerationStart;
 import tipfleet.storage.archive.ObjectStore;
 import tipfleet.storage.history.ArchivedCatalogs;
 import tipfleet.storage.history.ArchivedLog;
@@ -44,9 +44,9 @@ final class CopiedArchive {
             // The later catalogs are about to go, so their runs do not count.
             new ArchivedLog(archive, seed).requirePagesFrom(Math.max(sealed, heldByReplicas(seed, founder)));
         } catch (LogGapException e) {
-            return Optional.of(
-                    e.getMessage() + ", so no replica could start from it. Start a replica whose folder has those entries, or"
-                            + " copy the archive again as the manual says");
+            return Optional.of(e.getMessage()
+                    + ", so no replica could start from it. Start a replica whose folder has those entries, or"
+                    + " copy the archive again as the manual says");
         }
         for (ArchivedCatalogs.Listed catalog : later) {
             LOG.warn("deleting {}, which is later than the tip that is restored", catalog.key());

@@ -191,7 +191,9 @@ final class PeerLinks {
         @Override
         public void closed(Link<Greeting> link) {
             Introduction peer = peers.remove(link);
-            if (peer != null && isSeated(peer) && peers.values().stream().noneMatch(other -> other.process() == peer.process())) {
+            if (peer != null
+                    && isSeated(peer)
+                    && peers.values().stream().noneMatch(other -> other.process() == peer.process())) {
                 member.disconnected(peer.group().self());
             }
         }

@@ -1,6 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.storage.archive.RecoveryKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import tipfleet.runtime.control.Seats;
 import tipfleet.runtime.os.FleetId;
 import tipfleet.runtime.os.SetupException;
 import tipfleet.storage.archive.Archive;
+import tipfleet.storage.archive.RecoveryKeys;
 import tipfleet.storage.history.ArchivedLog;
 
 /**

@@ -86,7 +86,8 @@ final class Consensus implements Transport, StateMachine {
         this.voteBackoff = new VoteBackoff(group.self(), member.roundTrips());
         this.awaited = log.end();
         this.models = new MicroRaftModels(group);
-        this.time = new RaftTime(thread, group.seats().indexOf(group.self()), random, log::syncNanos, member.roundTrips()::quorumNanos);
+        this.time = new RaftTime(
+                thread, group.seats().indexOf(group.self()), random, log::syncNanos, member.roundTrips()::quorumNanos);
         this.node = RaftNode.newBuilder()
                 .setGroupId(MicroRaftModels.GROUP_ID)
                 .setRestoredState(models.restored(log.term(), log.vote(), log.image()))

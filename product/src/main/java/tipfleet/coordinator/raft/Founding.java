@@ -1,18 +1,18 @@
 package tipfleet.coordinator.raft;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import tipfleet.coordinator.raft.Candidates.Offer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tipfleet.coordinator.raft.Candidates.Offer;
 import tipfleet.coordinator.raft.PeerMessage.Claim;
 import tipfleet.coordinator.raft.PeerMessage.Seed;
 import tipfleet.coordinator.raft.PeerMessage.Stopped;
@@ -51,8 +51,9 @@ final class Founding {
 
     private static final long ARCHIVE_RETRY_NANOS = MILLISECONDS.toNanos(500);
 
-    private static final String LEFT = "the fleet has been restored since these nodes last ran. If it runs on other hosts, turn"
-            + " these off. If these are to take over, run `tipfleet restore`";
+    private static final String LEFT =
+            "the fleet has been restored since these nodes last ran. If it runs on other hosts, turn"
+                    + " these off. If these are to take over, run `tipfleet restore`";
 
     sealed interface Progress {}
 
@@ -115,7 +116,10 @@ final class Founding {
         if (majorityAtNanos.isPresent()) {
             Offer log = candidates.newestLog();
             chainsAskedAfter = log.position();
-            member.listener().askForChains(log.term(), member.states().chainVersion(log.checkpoint().state()));
+            member.listener()
+                    .askForChains(
+                            log.term(),
+                            member.states().chainVersion(log.checkpoint().state()));
         }
     }
 
@@ -147,7 +151,9 @@ final class Founding {
         }
         // Replicas that were asked to beat a log which is left must be asked again.
         boolean misled = chainsAskedAfter.isAfter(candidates.newestLog().position());
-        if (misled || (majorityAtNanos.isEmpty() && answers.size() >= member.group().majority())) {
+        if (misled
+                || (majorityAtNanos.isEmpty()
+                        && answers.size() >= member.group().majority())) {
             majorityAtNanos = OptionalLong.of(now);
             ask();
         }
@@ -233,7 +239,7 @@ final class Founding {
 
     private boolean mayGoOnWithoutArchive(long now) {
         if (now - begunNanos < ARCHIVE_PATIENCE_NANOS
-                                || archiveTrouble == null
+                || archiveTrouble == null
                 || !allPeersLackArchive()
                 || !silentMembers().isEmpty()
                 || !candidates.mostLogsAgree()) {

@@ -232,12 +232,7 @@ final class MemberLifecycle {
         hasRun = true;
         restoreUntilNanos = Long.MIN_VALUE;
         invitations = entrance.invitations();
-        Consensus running = new Consensus(
-                member,
-                entrance.generation(),
-                log,
-                this::stepAside,
-                this::foundAbove);
+        Consensus running = new Consensus(member, entrance.generation(), log, this::stepAside, this::foundAbove);
         running.start();
         consensus = running;
         invitations.forEach(member.sender()::send);

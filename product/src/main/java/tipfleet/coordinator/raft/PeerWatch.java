@@ -39,7 +39,9 @@ final class PeerWatch {
 
     /** What was heard before may have come from a host that is replaced. */
     synchronized long heardSinceLastMove() {
-        return peers.values().stream().filter(heard -> heard.atNanos() > movedAtNanos).count();
+        return peers.values().stream()
+                .filter(heard -> heard.atNanos() > movedAtNanos)
+                .count();
     }
 
     synchronized void lost(String peer) {

@@ -123,8 +123,7 @@ final class RaftTime implements RaftNodeExecutor {
     private void scheduleNextElection(Runnable task) {
         long election = ++elections;
         long voteNanos = 2 * syncNanos.getAsLong() + roundTripNanos.getAsLong();
-        long least = voteNanos
-                + (FIRST_ELECTION_NANOS << Math.min(electionsWithoutLeader++, MOST_ELECTION_DOUBLINGS));
+        long least = voteNanos + (FIRST_ELECTION_NANOS << Math.min(electionsWithoutLeader++, MOST_ELECTION_DOUBLINGS));
         thread.schedule(
                 () -> {
                     if (election == elections) {

@@ -1,10 +1,10 @@
 package tipfleet.coordinator.raft;
 
 import java.util.List;
-import tipfleet.protocol.ledger.Bytes;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tipfleet.protocol.ledger.Bytes;
 
 /** The archive's claims and records. No call blocks, and each ends within seconds. A write that fails may still land. */
 public interface RecoveryArchive {

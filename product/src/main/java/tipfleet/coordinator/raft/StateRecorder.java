@@ -1,8 +1,8 @@
 package tipfleet.coordinator.raft;
 
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,9 @@ final class StateRecorder {
         if (stopped) {
             return;
         }
-        if (newest.isPresent() && newest.get().position().generation() == generation.number() && !isLeftBy(newest.get())) {
+        if (newest.isPresent()
+                && newest.get().position().generation() == generation.number()
+                && !isLeftBy(newest.get())) {
             record();
         } else {
             ArchiveCall.then(

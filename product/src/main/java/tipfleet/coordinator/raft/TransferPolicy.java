@@ -46,8 +46,10 @@ final class TransferPolicy {
         Predicate<MemberStatus> exceeds = peer -> peer.reach().exceeds(own.reach());
         // A follower that hears no leader names an old tip, so a front that reaches it and one other proves nothing.
         Predicate<MemberStatus> outlinks = peer -> peer.linkedPeers() > own.linkedPeers() && reachesEnough(peer, own);
-        Predicate<MemberStatus> couldRecord =
-                peer -> own.archiveTrouble() != null && peer.reachesArchive() && !peer.failedToRecord() && reachesEnough(peer, own);
+        Predicate<MemberStatus> couldRecord = peer -> own.archiveTrouble() != null
+                && peer.reachesArchive()
+                && !peer.failedToRecord()
+                && reachesEnough(peer, own);
         // In a storm of joins the leader, being the busiest, takes its links last.
         boolean gaining = own.reach().readers() > readersBefore;
         readersBefore = own.reach().readers();

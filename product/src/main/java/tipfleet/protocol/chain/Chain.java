@@ -98,7 +98,18 @@ public record Chain(
             long lastFork,
             long settledCount,
             List<Settled> recentSettled) {
-        this(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, List.of(), List.of(), List.of());
+        this(
+                version,
+                root,
+                blocks,
+                staged,
+                tip,
+                lastFork,
+                settledCount,
+                recentSettled,
+                List.of(),
+                List.of(),
+                List.of());
     }
 
     /** The newest block, which is where the ledger is going. */
@@ -143,9 +154,11 @@ public record Chain(
 
     /** This chain as the restore with that id begins with it. */
     public Chain restoredBy(long id) {
-        List<Long> ids = new ArrayList<>(restores.subList(Math.max(0, restores.size() + 1 - MAX_RESTORES), restores.size()));
+        List<Long> ids =
+                new ArrayList<>(restores.subList(Math.max(0, restores.size() + 1 - MAX_RESTORES), restores.size()));
         ids.add(id);
-        return new Chain(version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, dropped, lineage, ids);
+        return new Chain(
+                version, root, blocks, staged, tip, lastFork, settledCount, recentSettled, dropped, lineage, ids);
     }
 
     /** Looks in the tree. */
@@ -327,7 +340,8 @@ public record Chain(
                         settledCount,
                         recentSettled,
                         dropped,
-                        lineage, restores)
+                        lineage,
+                        restores)
                 .forgettingDeadBlocks(block);
     }
 
@@ -358,7 +372,8 @@ public record Chain(
                 settledCount,
                 recentSettled,
                 dropped,
-                lineage, restores);
+                lineage,
+                restores);
         return forks ? grown.forgettingDeadBlocks(block) : grown;
     }
 
@@ -382,7 +397,8 @@ public record Chain(
                 blocks.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
         List<Staged> waiting =
                 staged.stream().filter(entry -> !doomed.contains(entry.hash())).toList();
-        return new Chain(version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, dropped, lineage, restores);
+        return new Chain(
+                version, root, tree, waiting, tip, lastFork, settledCount, recentSettled, dropped, lineage, restores);
     }
 
     private Chain withTip(ChainEvent.TipMoved move) {
@@ -427,7 +443,8 @@ public record Chain(
                 count,
                 recent,
                 droppingAllBut(survivors, branch),
-                lineage, restores);
+                lineage,
+                restores);
     }
 
     private List<Dropped> droppingAllBut(Set<Hash> survivors, List<Registered> tipBranch) {

@@ -1,6 +1,5 @@
 package tipfleet.protocol.log;
 
-import tipfleet.protocol.chain.Tip;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -12,6 +11,7 @@ import tipfleet.protocol.chain.ChainEvent;
 import tipfleet.protocol.chain.LogPage;
 import tipfleet.protocol.chain.Placement;
 import tipfleet.protocol.chain.PostRules;
+import tipfleet.protocol.chain.Tip;
 import tipfleet.protocol.chain.Verdict;
 import tipfleet.protocol.poll.TipId;
 import tipfleet.protocol.roster.RosterTable;
@@ -79,8 +79,7 @@ public final class ReplicatedState {
             case Command.BeginTerm begin -> applyIf(begin.term() > term, () -> begin(begin.term()));
             case Command.RegisterBlock register -> register(register);
             case Command.ChooseTip choice -> isCurrent(choice) ? advance(choice.move()) : new Outcome.Ignored();
-            case Command.StartTip start ->
-                applyIf(start.term() == term && start.epoch() == chain.epoch(), this::start);
+            case Command.StartTip start -> applyIf(start.term() == term && start.epoch() == chain.epoch(), this::start);
             case Command.ChangeRoster batch ->
                 applyIf(batch.term() == term, () -> roster.change(batch.changes(), batch.forgotten()));
             case Command.Drain drain ->

@@ -1,7 +1,7 @@
 package tipfleet.protocol.message;
 
-import tipfleet.protocol.ledger.Hash;
 import java.util.List;
+import tipfleet.protocol.ledger.Hash;
 
 /**
  * The blocks that a replica holds: verified, fsynced, queryable and kept, with all their ancestors.
@@ -17,7 +17,13 @@ import java.util.List;
  * @param abandoned the held blocks of that chain's tree that were served, and are off its tip's branch
  */
 public record Holdings(
-        long lastFork, long newest, List<Long> orders, boolean complete, long applied, boolean released, List<Hash> abandoned) {
+        long lastFork,
+        long newest,
+        List<Long> orders,
+        boolean complete,
+        long applied,
+        boolean released,
+        List<Hash> abandoned) {
     public Holdings {
         orders = List.copyOf(orders);
         abandoned = List.copyOf(abandoned);

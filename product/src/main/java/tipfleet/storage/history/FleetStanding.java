@@ -1,6 +1,5 @@
 package tipfleet.storage.history;
 
-import tipfleet.storage.archive.RecoveryKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -8,6 +7,7 @@ import tipfleet.protocol.Terms;
 import tipfleet.protocol.chain.Chain;
 import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.RecoveryKeys;
 
 /**
  * What history's work must know of the coordinator. A replica that is cut off may be of a history that a restore has ended, and it

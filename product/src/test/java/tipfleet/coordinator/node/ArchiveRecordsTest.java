@@ -1,7 +1,5 @@
 package tipfleet.coordinator.node;
 
-import tipfleet.storage.archive.StoredObject;
-import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import tipfleet.coordinator.raft.Checkpoint;
 import tipfleet.coordinator.raft.Generation;
 import tipfleet.coordinator.raft.LogPosition;
+import tipfleet.coordinator.raft.RecoveryArchive.Founder;
 import tipfleet.coordinator.raft.RecoveryArchive.Listing;
 import tipfleet.protocol.chain.BlockInfo;
 import tipfleet.protocol.chain.GrowingChain;
@@ -31,6 +30,7 @@ import tipfleet.storage.archive.ArchiveKeys;
 import tipfleet.storage.archive.Archives;
 import tipfleet.storage.archive.FakeObjectStore;
 import tipfleet.storage.archive.ObjectStore;
+import tipfleet.storage.archive.StoredObject;
 import tipfleet.storage.history.ArchivedLog;
 import tipfleet.storage.history.LogPages;
 
@@ -126,8 +126,10 @@ class ArchiveRecordsTest {
         Checkpoint seed = record(1, 2, 300);
         Bytes freshReplica = StateEncoding.encode(ledger.get());
 
-        assertThat(records.admit(seed, new Founder(true, List.of(oldReplica))).join()).isPresent();
-        assertThat(records.admit(seed, new Founder(true, List.of(freshReplica))).join()).isEmpty();
+        assertThat(records.admit(seed, new Founder(true, List.of(oldReplica))).join())
+                .isPresent();
+        assertThat(records.admit(seed, new Founder(true, List.of(freshReplica))).join())
+                .isEmpty();
     }
 
     @Test

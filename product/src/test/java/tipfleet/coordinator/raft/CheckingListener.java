@@ -1,9 +1,7 @@
 package tipfleet.coordinator.raft;
 
-import java.nio.LongBuffer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,8 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tipfleet.protocol.StartNumbers;
 import tipfleet.protocol.Terms;
 import tipfleet.protocol.ledger.Bytes;
@@ -52,7 +52,8 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
     }
 
     private static Bytes bytes(long value, List<Long> restores) {
-        ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES * (1 + restores.size())).putLong(value);
+        ByteBuffer buffer =
+                ByteBuffer.allocate(Long.BYTES * (1 + restores.size())).putLong(value);
         restores.forEach(buffer::putLong);
         return Bytes.wrap(buffer.array());
     }
@@ -81,7 +82,7 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
 
     void read(RaftMember member) {
         if (leads()) {
-            frontierAtRound.put(++round, history.frontier());
+            frontierAtRound.put(++round, history.frontierFor(Terms.generation(leadingTerm)));
             member.confirm(leadingTerm, round);
         }
     }
@@ -150,8 +151,7 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
             for (Map.Entry<Integer, Integer> frontier : answered.values()) {
                 int order = Integer.compare(Terms.generation(term), frontier.getKey());
                 history.require(
-                        history.hasRivals || order > 0 || (order == 0 && applied() >= frontier.getValue()),
-                        "a confirmed read was stale");
+                        order > 0 || (order == 0 && applied() >= frontier.getValue()), "a confirmed read was stale");
             }
             history.roundsConfirmed += answered.size();
             answered.clear();
@@ -198,7 +198,9 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
             history.follows(last, number(command));
             last = number(command);
         }
-        return bytes(last, log.snapshot() == null ? List.of() : restores(log.snapshot().state()));
+        return bytes(
+                last,
+                log.snapshot() == null ? List.of() : restores(log.snapshot().state()));
     }
 
     /** Here a replica's chain is a whole state. */
@@ -220,7 +222,8 @@ final class CheckingListener implements LogStateMachine, LogListener, StateFunct
 
     @Override
     public Bytes restored(Bytes of, long id) {
-        return bytes(number(of), Stream.concat(restores(of).stream(), Stream.of(id)).toList());
+        return bytes(
+                number(of), Stream.concat(restores(of).stream(), Stream.of(id)).toList());
     }
 
     static long number(Bytes bytes) {

@@ -54,6 +54,11 @@ final class CommitHistory {
         return deepestByGeneration.isEmpty() ? Map.entry(0, 0) : deepestByGeneration.lastEntry();
     }
 
+    /** What a read that this generation confirms must see. Beside a rival, that is only its own commits. */
+    Map.Entry<Integer, Integer> frontierFor(int generation) {
+        return hasRivals ? Map.entry(generation, deepestByGeneration.getOrDefault(generation, 0)) : frontier();
+    }
+
     void require(boolean holds, String rule) {
         if (!holds && violation == null) {
             violation = rule;

@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tipfleet.testing.Mutant;
 
 /**
  * Every seat has two hosts, and the two sets meet only in the archive. Hosts of either come and go at random, and now and then
@@ -24,8 +20,7 @@ class RandomRivalsTest {
 
     @Test
     void nothingRecordedIsLostAndProgressResumes() {
-        assertThat(LongStream.range(0, SEEDS).parallel().mapToObj(new Run()).flatMap(Optional::stream))
-                .isEmpty();
+        assertThat(new Run().failures(SEEDS)).isEmpty();
     }
 
     @ParameterizedTest
@@ -36,28 +31,13 @@ class RandomRivalsTest {
                 "Candidates | !restores.contains(other.getLast()) | false"
             })
     void withoutTheFenceOrTheRestoresIdsCommitsAreLost(String className, String code, String replacement) {
-        Mutant mutant = new Mutant(List.of(new Mutant.Edit("coordinator.raft." + className, code, replacement)));
-
-        assertThat(LongStream.range(0, 200)
-                        .mapToObj(mutant.<LongFunction<Optional<String>>>instantiate(Run.class))
-                        .flatMap(Optional::stream)
-                        .filter(failure -> failure.contains("a broken rule"))
-                        .findFirst())
-                .isPresent();
+        assertThat(new Run().brokenRuleWith(className, code, replacement)).isPresent();
     }
 
-    static final class Run implements LongFunction<Optional<String>> {
+    static final class Run extends SeededRun {
         @Override
-        public Optional<String> apply(long seed) {
-            try {
-                run(SimulatedCluster.started(3, seed));
-                return Optional.empty();
-            } catch (AssertionError broken) {
-                return Optional.of(broken.getMessage());
-            }
-        }
-
-        private static void run(SimulatedCluster cluster) {
+        void run(long seed) {
+            SimulatedCluster cluster = SimulatedCluster.started(3, seed);
             Random random = cluster.random;
             cluster.allowOldDisks();
             cluster.history.hasRivals = true;

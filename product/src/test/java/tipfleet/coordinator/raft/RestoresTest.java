@@ -53,7 +53,8 @@ class RestoresTest {
         cluster.run(8000);
 
         assertThat(old).noneMatch(SimulatedMachine::votes);
-        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
         old.forEach(SimulatedMachine::crash);
         assertKeptThroughARestartOf(restored);
     }
@@ -81,7 +82,8 @@ class RestoresTest {
         old.forEach(machine -> machine.member().restore());
         cluster.awaitProgress(10_000);
 
-        assertThat(cluster.history.contains(cluster.leader().client().state, recorded)).isTrue();
+        assertThat(cluster.history.contains(cluster.leader().client().state, recorded))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -96,7 +98,8 @@ class RestoresTest {
         cluster.run(100);
         cluster.awaitProgress(7500);
 
-        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
     }
 
     @Test
@@ -110,7 +113,8 @@ class RestoresTest {
         cluster.run(100);
         cluster.awaitProgress(15_000);
 
-        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
     }
 
     @Test
@@ -125,7 +129,8 @@ class RestoresTest {
             cluster.run(100);
         }
 
-        assertThat(cluster.history.contains(cluster.leader().client().state, served)).isTrue();
+        assertThat(cluster.history.contains(cluster.leader().client().state, served))
+                .isTrue();
     }
 
     @Test
@@ -203,6 +208,7 @@ class RestoresTest {
         machines.forEach(SimulatedMachine::start);
         cluster.run(100);
         cluster.awaitProgress(10_000);
-        assertThat(cluster.history.contains(cluster.leader().client().state, committed)).isTrue();
+        assertThat(cluster.history.contains(cluster.leader().client().state, committed))
+                .isTrue();
     }
 }

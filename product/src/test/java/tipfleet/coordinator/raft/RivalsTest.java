@@ -1,15 +1,15 @@
 package tipfleet.coordinator.raft;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Generations that no founding has stopped. */
 class RivalsTest {
@@ -77,7 +77,8 @@ class RivalsTest {
         cluster.history.owesNothing = true;
         cluster.history.hasRivals = true;
         cluster.archive.away = true;
-        List<byte[]> disks = cluster.machines.stream().map(machine -> machine.disk).toList();
+        List<byte[]> disks =
+                cluster.machines.stream().map(machine -> machine.disk).toList();
         Set<Integer> numbers = new HashSet<>();
         for (int founding = 0; founding < 2; founding++) {
             cluster.machines.forEach(SimulatedMachine::crash);

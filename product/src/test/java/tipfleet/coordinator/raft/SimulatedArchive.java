@@ -1,6 +1,5 @@
 package tipfleet.coordinator.raft;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Claims and records in simulated time. While it is away, calls fail, and some of their writes land much later. */

@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tipfleet.coordinator.raft.SimulatedCluster.millis;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import tipfleet.testing.Mutant;
 
 /**
  * Two processes with one name, under random cuts and pauses. Both get whatever is sent to the name. Claims are dropped,
@@ -20,37 +16,23 @@ import tipfleet.testing.Mutant;
 class TwinsTest {
     @Test
     void noCommitIsReplacedAndTheOlderProcessStops() {
-        assertThat(LongStream.range(0, 200).parallel().mapToObj(new Run()).flatMap(Optional::stream))
-                .isEmpty();
+        assertThat(new Run().failures(200)).isEmpty();
     }
 
     @Test
     void withoutStartNumbersCommitsAreReplaced() {
-        Mutant mutant = new Mutant(List.of(new Mutant.Edit(
-                "coordinator.raft.StartNumberTable",
-                ": heard.highest().entrySet())",
-                ": Map.<String, Long>of().entrySet())")));
-
-        assertThat(LongStream.range(0, 200)
-                        .mapToObj(mutant.<LongFunction<Optional<String>>>instantiate(Run.class))
-                        .flatMap(Optional::stream)
-                        .filter(failure -> failure.contains("a broken rule"))
-                        .findFirst())
+        assertThat(new Run()
+                        .brokenRuleWith(
+                                "StartNumberTable",
+                                ": heard.highest().entrySet())",
+                                ": Map.<String, Long>of().entrySet())"))
                 .isPresent();
     }
 
-    static final class Run implements LongFunction<Optional<String>> {
+    static final class Run extends SeededRun {
         @Override
-        public Optional<String> apply(long seed) {
-            try {
-                run(SimulatedCluster.started(seed % 2 == 0 ? 3 : 5, seed));
-                return Optional.empty();
-            } catch (AssertionError broken) {
-                return Optional.of(broken.getMessage());
-            }
-        }
-
-        private static void run(SimulatedCluster cluster) {
+        void run(long seed) {
+            SimulatedCluster cluster = SimulatedCluster.started(seed % 2 == 0 ? 3 : 5, seed);
             Random random = cluster.random;
             cluster.drop = (from, to, message) -> message instanceof PeerMessage.Claim;
             cluster.lateChance = 0.02;

@@ -164,6 +164,7 @@ class SettledHashesTest {
     private Chain chain() {
         List<Settled> recent = log.subList(Math.max(0, log.size() - 64), log.size());
         long version = Terms.of(generation, log.size());
-        return new Chain(version, null, List.of(), List.of(), null, 0, log.size(), recent, List.of(), lineage, List.of());
+        return new Chain(
+                version, null, List.of(), List.of(), null, 0, log.size(), recent, List.of(), lineage, List.of());
     }
 }
