@@ -53,7 +53,7 @@ final class RestoresModel implements StateExplorer.State<RestoresModel>, Cloneab
             return (Integer.highestOneBit(record.restores) & ~restores) != 0;
         }
 
-        long bits() {
+        int bits() {
             return generation << 24 | index << 16 | commits << 8 | restores;
         }
     }
@@ -244,7 +244,7 @@ final class RestoresModel implements StateExplorer.State<RestoresModel>, Cloneab
     }
 
     private static int claimBit(int site, int number) {
-        return 1 << 2 * number + site;
+        return 1 << (2 * number + site);
     }
 
     private static String name(int site) {
