@@ -351,6 +351,30 @@ paths:
         '403': {$ref: '#/components/responses/Rejected'}
         '503': {$ref: '#/components/responses/Refused'}
 
+  /v1/ledger/head:
+    post:
+      operationId: reportHead
+      tags: [feed]
+      security: [token: []]
+      summary: Say that the ledger has left the head, or is on it again
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [head, lost]
+              properties:
+                head: {$ref: '#/components/schemas/Hash'}
+                lost: {type: boolean, description: Whether answers are to have Ledger-Lost until the next block.}
+      responses:
+        '200': {description: The report is in the coordinator's log.}
+        '400': {$ref: '#/components/responses/Rejected'}
+        '401': {$ref: '#/components/responses/Rejected'}
+        '403': {$ref: '#/components/responses/Rejected'}
+        '409': {$ref: '#/components/responses/Rejected'}
+        '503': {$ref: '#/components/responses/Refused'}
+
   /v1/fleet:
     get:
       operationId: getFleet

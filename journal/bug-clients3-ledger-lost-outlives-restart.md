@@ -6,7 +6,7 @@ Found by a model that tested the clients.
 
 **Fix.** Once in each process, when the head has stood still for three intervals and no node is on another branch, it posts the head in its own place. On a ledger that moves, a new block has ended the alarm before that.
 
-A model that read the fix saw that one failed post left the alarm standing. It is now repeated every 3 s until a feed has answered.
+A model that read the fix saw that one failed post left the alarm standing. It is now repeated until a feed has answered.
 
 **Cost.** At most one more post for each start.
 

@@ -6,7 +6,7 @@ Left open by [the fix for dead branches](bug-ethereum-dead-branch-served.md), an
 the head's place was ignored.
 
 **Fix.** The tip cannot step back, since P2 forbids it, so the answers must say so. If no node has the head and nothing moves for three intervals, or 5 s on
-anvil, the follower posts the node's block in the head's place, and is unready. Any spent block that is posted in that way now raises `Ledger-Lost`.
+anvil, the follower [reports the head as lost](bug-feed6-revert-to-first-block-no-alarm.md), and is unready. A post of an ancestor with `current=true` now raises `Ledger-Lost` too.
 
 **Cost.** A rollback and a stuck node give the same replies, so a follower whose nodes are all stuck below the head raises the alarm too. It does not if a node is
 catching up, if the head came from another follower while it watched, or if the node has been over 6 blocks behind since the start, as one that syncs is.

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.HeadReport;
 import tipfleet.ingest.publish.LedgerView;
 import tipfleet.ingest.publish.PostQuery;
 import tipfleet.ingest.publish.Receipt;
@@ -781,6 +782,18 @@ class FeedNodeTest {
         client.publish(first);
         client.publish(first, Placement.inPlaceOf(head.hash()));
         assertThat(coordinator.alarms).as("and so does a return to an ancestor").hasValue(2);
+    }
+
+    @Test
+    void aReportOnTheHeadRaisesTheAlarmWithNoBlock() throws Exception {
+        client.report(new HeadReport(first.hash(), false));
+        assertThatThrownBy(() -> client.report(new HeadReport(first.parent(), true)))
+                .hasMessageContaining("is not the head");
+        assertThat(coordinator.alarms).hasValue(0);
+
+        client.report(new HeadReport(first.hash(), true));
+
+        assertThat(coordinator.alarms).hasValue(1);
     }
 
     @Test

@@ -347,6 +347,8 @@ class FollowerFailoverIT {
             if (method.equals("eth_getBlockByNumber")
                     && params.get(0).stringValue().equals("0x0")) {
                 throw new RpcError(4444, "pruned history unavailable");
+            } else if (method.equals("eth_getBalance")) {
+                throw new RpcError(-32000, "missing trie node");
             }
             return anvil.answer(method, params);
         };

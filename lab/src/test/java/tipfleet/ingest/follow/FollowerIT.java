@@ -20,12 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tipfleet.ingest.follow.ScriptedServer.RpcError;
 import tipfleet.ingest.publish.FeedClient;
+import tipfleet.ingest.publish.HeadReport;
 import tipfleet.lab.fleet.Child;
 import tipfleet.lab.fleet.FleetSettings;
 import tipfleet.lab.fleet.LocalFleet;
 import tipfleet.lab.fleet.LocalNode;
-import tipfleet.protocol.chain.Placement;
-import tipfleet.protocol.ledger.Block;
 import tipfleet.protocol.ledger.BlockHeader;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.runtime.control.Role;
@@ -247,8 +246,7 @@ class FollowerIT {
         awaitTip();
         Hash first = feed.ledger().head().hash();
         anvil.mine(1, random);
-        Block head = new BranchReader(closeLater(new NodeClient(anvil.url, 100)), 31_337, ChainRules.ETHEREUM, true)
-                .read(Hash.parse(anvil.headHash()));
+        Hash head = Hash.parse(anvil.headHash());
         awaitTip();
 
         proxy.status = () -> 503;
@@ -259,13 +257,13 @@ class FollowerIT {
         // This ends the alarm, as the loss of the coordinators' disks would.
         proxy.status = () -> 503;
         await().atMost(Child.PATIENCE).until(() -> {
-            feed.publish(head, Placement.inPlaceOf(head.hash()));
+            feed.report(new HeadReport(head, false));
             return !answers().ledgerLost();
         });
         proxy.status = () -> 200;
 
         await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
-        assertThat(feed.ledger().blocks()).map(BlockHeader::hash).containsExactly(first, head.hash());
+        assertThat(feed.ledger().blocks()).map(BlockHeader::hash).containsExactly(first, head);
     }
 
     @Test
@@ -283,6 +281,20 @@ class FollowerIT {
 
         await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
         assertThat(feed.ledger().head().hash()).hasToString(served);
+    }
+
+    @Test
+    void aRevertToAFirstBlockThatWasEditedRaisesTheAlarm() throws Exception {
+        follow();
+        awaitTip();
+        anvil.call("anvil_setBalance", Anvil.SENDER, "0x9");
+        JsonNode snapshot = anvil.call("evm_snapshot");
+        anvil.mine();
+        awaitTip();
+
+        anvil.call("evm_revert", snapshot);
+
+        await().atMost(Child.PATIENCE).until(answers()::ledgerLost);
     }
 
     @Test

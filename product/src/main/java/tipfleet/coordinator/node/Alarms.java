@@ -60,11 +60,10 @@ final class Alarms {
         }
         BlockInfo tooDeep = seen.status().tooDeepFork();
         if (tooDeep != null) {
-            alarms.add(
-                    new Alarm(
-                            "fork_too_deep",
-                            "block " + tooDeep
-                                    + " is where the ledger is said to be, but it forks below the final height or is one that the tip has left"));
+            alarms.add(new Alarm(
+                    "fork_too_deep",
+                    "the report on block " + tooDeep + " says that the ledger has left the head: it"
+                            + " forks below the final height, or has gone back to an earlier block"));
         }
         FleetStatus.Leading leading = seen.status().leading();
         if (leading != null) {

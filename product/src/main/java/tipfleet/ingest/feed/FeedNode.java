@@ -103,6 +103,7 @@ public final class FeedNode implements AutoCloseable {
                     call.allowOnlyParameters();
                     call.respondJson(200, ledger(registrar, spool));
                 })
+                .route("POST", "/v1/ledger/head", Set.of(PUBLISHER), call -> HeadReports.take(call, registrar))
                 .monitoring(() -> registrar.current() != null, metrics)
                 .start();
         LOG.info("{} takes blocks on {}", settings.id(), api.endpoint());

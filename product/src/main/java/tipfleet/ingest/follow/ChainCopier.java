@@ -108,20 +108,6 @@ final class ChainCopier {
         return kept.isPresent() ? kept.get() : readConfirmed(header, ledger.stateFrom());
     }
 
-    /** The same for the fleet's first block, which may take reading the whole starting state. */
-    Block firstAsPosted(BlockHeader first) throws InterruptedException {
-        Optional<Block> kept = fleet.posted().find(first.hash());
-        return kept.isPresent()
-                ? kept.get()
-                : reader.readFirst(
-                        first.hash(),
-                        fleet.startState().firstPart(first, client).accounts());
-    }
-
-    Block read(BlockHeader header) throws InterruptedException {
-        return reader.read(header.hash());
-    }
-
     /** Returns the marks that the last block got. */
     private Finality postBranch(List<BlockHeader> branch, BlockHeader head, Finality inherited, long stateFrom)
             throws IOException, InterruptedException {
@@ -178,7 +164,7 @@ final class ChainCopier {
     }
 
     private Block readConfirmed(BlockHeader header, long stateFrom) throws InterruptedException {
-        Block block = read(header);
+        Block block = reader.read(header.hash());
         if (header.height() <= stateFrom) {
             block = fleet.startState().withPart(block, fleet.chain().firstBlock(), stateFrom, node, reader);
         }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tipfleet.ingest.follow.ForkGuard.Stance;
@@ -88,10 +87,6 @@ final class FleetTree {
         return height >= lowest;
     }
 
-    boolean hasChildOf(Hash parent) {
-        return blocks.values().stream().anyMatch(block -> block.parent().equals(parent));
-    }
-
     Stance stance(BlockHeader nodeHead, Gap gap) {
         return switch (gap) {
             case Missing(List<BlockHeader> next)
@@ -103,17 +98,13 @@ final class FleetTree {
         };
     }
 
+    /** The height of the newest block that the head's branch shares with a branch that begins with this block. */
     long forkHeight(BlockHeader first) {
-        return forkPoint(first).map(BlockHeader::height).orElse(lowest);
-    }
-
-    /** The newest block that the head's branch shares with a branch that begins with this block. */
-    Optional<BlockHeader> forkPoint(BlockHeader first) {
         BlockHeader block = blocks.get(first.parent());
         while (block != null && !headBranch.contains(block.hash())) {
             block = blocks.get(block.parent());
         }
-        return Optional.ofNullable(block);
+        return block == null ? lowest : block.height();
     }
 
     Gap gapTo(BlockHeader nodeHead, Headers node) throws InterruptedException {

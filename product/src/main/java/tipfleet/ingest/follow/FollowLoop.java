@@ -138,16 +138,15 @@ final class FollowLoop implements Runnable {
         if (tree.stance(now.head(), gap) == Stance.LAGS && witness.doubtsHead()) {
             status.elsewhere(client + " stands still at " + now.head() + ", and no node has the fleet's head " + head
                     + ": the ledger has rolled back, or the node is stuck");
-            doubt(head, now.head(), ledger, blocks);
+            fleet.alarm().raise(head);
             return Round.ELSEWHERE;
         }
         return switch (gap) {
-            case Missing(List<BlockHeader> next)
-            when next.isEmpty() -> idle(now.head(), head, () -> blocks.asPosted(head, ledger));
+            case Missing(List<BlockHeader> next) when next.isEmpty() -> idle(now.head(), head);
             case Missing(List<BlockHeader> next) -> close(next, tree, now.head(), ledger, blocks);
-            case Returned() -> returned(now.head(), tree, ledger, blocks);
+            case Returned() -> returned(now.head(), head);
             case NodeFarBehind() -> throw new NodeException(client + " is far behind the fleet's head " + head);
-            case Unrelated(BlockHeader lowest) -> throw unrelated(lowest, tree, blocks);
+            case Unrelated _ -> throw unrelated(head);
         };
     }
 
@@ -173,17 +172,16 @@ final class FollowLoop implements Runnable {
         return differs ? new Unrelated(nodeHead) : tree.gapTo(nodeHead, node);
     }
 
-    private Round idle(BlockHeader nodeHead, BlockHeader head, BlockSource ofHead)
-            throws IOException, InterruptedException {
+    private Round idle(BlockHeader nodeHead, BlockHeader head) throws IOException, InterruptedException {
         overdue = null;
         if (witness.anotherCallsHeadDead()) {
             status.elsewhere(client + " is stuck at " + nodeHead + ", on a branch that the ledger has left");
             return Round.ELSEWHERE;
         }
         if (nodeHead.hash().equals(head.hash())) {
-            fleet.alarm().end(head, ofHead);
+            fleet.alarm().end(head);
             if (witness.headRests()) {
-                fleet.alarm().endInherited(head, ofHead);
+                fleet.alarm().endInherited(head);
             }
         }
         return Round.IDLE;
@@ -196,14 +194,13 @@ final class FollowLoop implements Runnable {
         gap.forEach(block -> witness.has(block.hash()));
         boolean forks = !gap.getFirst().parent().equals(tree.head().hash());
         if (forks && tree.forkHeight(gap.getFirst()) < ledger.finalHeight()) {
-            throw forkedTooDeep(gap.getFirst(), tree, blocks);
+            throw forkedTooDeep(tree.head());
         }
         if (forks && !witness.mayReplaceHead()) {
             status.elsewhere(client + " is on another branch than the fleet's head " + tree.head()
                     + "; waiting to see which of them the ledger has left");
-            Optional<BlockHeader> shared = tree.forkPoint(gap.getFirst());
-            if (shared.isPresent() && witness.doubtsHead()) {
-                doubt(tree.head(), shared.get(), ledger, blocks);
+            if (witness.doubtsHead()) {
+                fleet.alarm().raise(tree.head());
             }
             return Round.ELSEWHERE;
         }
@@ -214,18 +211,6 @@ final class FollowLoop implements Runnable {
         return Round.PUBLISHED;
     }
 
-    /** Says that the ledger's chain is the fleet's only as far as {@code shared}, which moves nothing. */
-    private void doubt(BlockHeader head, BlockHeader shared, LedgerView ledger, ChainCopier blocks)
-            throws IOException, InterruptedException {
-        fleet.alarm()
-                .raise(
-                        head,
-                        shared,
-                        () -> shared.height() == settings.startHeight()
-                                ? blocks.firstAsPosted(shared)
-                                : blocks.asPosted(shared, ledger));
-    }
-
     private boolean awaitsAnotherNode(BlockHeader wanted, BlockHeader head) {
         long now = System.nanoTime();
         if (overdue == null || (head.height() >= overdue.height() && wanted.height() > head.height())) {
@@ -234,28 +219,22 @@ final class FollowLoop implements Runnable {
         return status.isStandby() && now - overdue.sinceNanos() < STANDBY_NANOS;
     }
 
-    private Round returned(BlockHeader nodeHead, FleetTree tree, LedgerView ledger, ChainCopier blocks)
-            throws IOException, InterruptedException {
+    private Round returned(BlockHeader nodeHead, BlockHeader head) throws IOException, InterruptedException {
         status.elsewhere(client + " is at " + nodeHead + ", on a branch that the fleet has left; the fleet can return"
                 + " to it only with its next new block");
         if (witness.callsHeadDead()) {
-            fleet.alarm().raise(tree.head(), nodeHead, () -> blocks.asPosted(nodeHead, ledger));
+            fleet.alarm().raise(head);
         }
         return Round.ELSEWHERE;
     }
 
     /** The node has none of the fleet's recent blocks. It is on another chain, or has forked below them. */
-    private NodeException unrelated(BlockHeader lowest, FleetTree tree, ChainCopier blocks)
-            throws IOException, InterruptedException {
+    private NodeException unrelated(BlockHeader head) throws IOException, InterruptedException {
         if (isOnAnotherChain()) {
             throw new SetupException(
                     client + " has none of the fleet's recent blocks, nor its first" + NEEDS_EMPTY_FLEET);
         }
-        // The feed would take the first block's sibling as the head, though it lacks the starting state.
-        return tree.hasChildOf(lowest.parent())
-                        && lowest.parent().equals(fleet.chain().firstBlock().parent())
-                ? new NodeException(client + " has replaced the fleet's first block, which holds its starting state")
-                : forkedTooDeep(lowest, tree, blocks);
+        return forkedTooDeep(head);
     }
 
     /** False if either side cannot give so old a block. The chain id is the same, and a fork must not go unreported. */
@@ -272,10 +251,9 @@ final class FollowLoop implements Runnable {
         }
     }
 
-    private NodeException forkedTooDeep(BlockHeader lowest, FleetTree tree, ChainCopier blocks)
-            throws IOException, InterruptedException {
+    private NodeException forkedTooDeep(BlockHeader head) throws IOException, InterruptedException {
         if (witness.callsHeadDead()) {
-            fleet.alarm().raise(tree.head(), lowest, () -> blocks.read(lowest));
+            fleet.alarm().raise(head);
         }
         return new NodeException(client + " has forked below the fleet's final height or first block, so the fleet"
                 + " serves a dead branch (see \"A fork deeper than the window\" in docs/operations.md)");

@@ -29,6 +29,10 @@ final class LostBlocks {
         Block read(Hash hash) throws InterruptedException;
     }
 
+    private interface BlockSource {
+        Block read() throws InterruptedException;
+    }
+
     private final FleetSide fleet;
     private final NodeStatus status;
     private final Map<Hash, Long> nextTryNanos = new HashMap<>();

@@ -120,6 +120,10 @@ public final class FeedClient {
         return feeds.call(feed -> api.get(feed.resolve("/v1/ledger"), LedgerView.class, READ_TIMEOUT), SILENCE);
     }
 
+    public void report(HeadReport report) throws IOException, InterruptedException {
+        feeds.call(feed -> api.post(feed.resolve("/v1/ledger/head"), report, HeadReport.class, POST_TIMEOUT), SILENCE);
+    }
+
     private Receipt post(byte[] body, String mediaType, PostQuery query) throws IOException, InterruptedException {
         Duration timeout = POST_TIMEOUT
                 .plusSeconds(body.length / SLOWEST_BYTES_PER_SECOND)

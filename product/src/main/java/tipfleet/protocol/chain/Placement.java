@@ -9,7 +9,8 @@ import tipfleet.protocol.ledger.Hash;
  * @param staged true to store and spread the block without making it the head
  * @param after the head that the block may replace; null for any
  * @param finality the marks that were given. The others are the parent's
- * @param current the publisher's word that the ledger stands on this block now, even if it is spent
+ * @param current the publisher's word on where the ledger stands now: on this block, even if it is spent, or with {@code
+ *     staged} no longer on it
  */
 public record Placement(boolean staged, @Nullable Hash after, Finality finality, boolean current) {
     public static final Placement HEAD = new Placement(false, null, Finality.NONE);
@@ -22,6 +23,11 @@ public record Placement(boolean staged, @Nullable Hash after, Finality finality,
     /** Says that the ledger stands on the block, where the fleet has that head. */
     public static Placement inPlaceOf(Hash head) {
         return new Placement(false, head, Finality.NONE, true);
+    }
+
+    /** For the head itself: says that the ledger has left it. */
+    public static Placement leaving(Hash head) {
+        return new Placement(true, head, Finality.NONE, true);
     }
 
     public Placement onlyAfter(@Nullable Hash head) {

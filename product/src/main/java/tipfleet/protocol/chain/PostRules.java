@@ -75,11 +75,14 @@ public record PostRules(int maxAhead, long maxStagedBytes, int edition) {
     }
 
     /**
-     * Whether the post of a known block says that the ledger has left the head for it. The tip cannot follow, since no block
+     * Whether the post of a known block says that the ledger has left the head. The tip cannot follow, since no block
      * is the tip twice, and it never steps back to an ancestor.
      */
     public boolean isReturn(Chain chain, BlockInfo block, Placement placement) {
-        return edition > 0 && namesHead(chain, placement) && !chain.isHead(block.hash());
+        return edition > 0
+                && (chain.isHead(block.hash())
+                        ? placement.equals(Placement.leaving(block.hash()))
+                        : namesHead(chain, placement));
     }
 
     /**
