@@ -287,6 +287,22 @@ class FeedNodeTest {
     }
 
     @Test
+    void aStreamThatNeverRestsLeavesADeadHeadSoonAfterOutgrowingIt() throws Exception {
+        coordinator.maxAhead = 100;
+        Block dead = blocks.child(first, 1);
+        client.publish(dead);
+
+        try (StreamPublisher stream = new StreamPublisher(client, false, _ -> {})) {
+            for (Block block : line(first, 20)) {
+                stream.publish(block);
+            }
+        }
+        Hash head = client.ledger().head().hash();
+
+        KnownIssue.shows(() -> assertThat(head).isNotEqualTo(dead.hash()));
+    }
+
+    @Test
     void aStreamPostsWhateverFitsAsJson() throws Exception {
         String payments =
                 IntStream.range(0, 108).mapToObj(i -> """

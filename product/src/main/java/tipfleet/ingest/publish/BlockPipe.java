@@ -25,6 +25,7 @@ public final class BlockPipe {
 
     private long longestWaitNanos;
     private long longestWaitEndNanos;
+    private long nextLongestWaitNanos;
 
     public BlockPipe(InputStream in, LongSupplier clock) {
         this.clock = clock;
@@ -50,12 +51,12 @@ public final class BlockPipe {
                 withinBlock = true;
                 waitedNanos = 0;
                 longestWaitNanos = 0;
+                nextLongestWaitNanos = 0;
             }
 
             @Override
             public void accept(BlockJson.Exported block) throws IOException, InterruptedException {
-                // A slow pipe makes many short waits, and an idle producer one long one.
-                if (longestWaitNanos >= DRY.toNanos() && longestWaitNanos > waitedNanos / 4 * 3) {
+                if (producerRested()) {
                     flushedNanos = OptionalLong.of(longestWaitEndNanos);
                 }
                 consumer.accept(block);
@@ -79,8 +80,16 @@ public final class BlockPipe {
         return withinBlock && nowNanos - since < BranchEnd.PAUSE.toNanos() ? flushedNanos : OptionalLong.of(nowNanos);
     }
 
+    /** A slow pipe makes many like waits, and perhaps a hiccup that is small beside their sum. An idle producer makes one long one. */
+    private boolean producerRested() {
+        return longestWaitNanos >= DRY.toNanos()
+                && longestWaitNanos > 4 * nextLongestWaitNanos
+                && longestWaitNanos > waitedNanos / 10;
+    }
+
     private void waited(long startNanos, long endNanos) {
         waitedNanos += endNanos - startNanos;
+        nextLongestWaitNanos = Math.max(nextLongestWaitNanos, Math.min(longestWaitNanos, endNanos - startNanos));
         if (endNanos - startNanos > longestWaitNanos) {
             longestWaitNanos = endNanos - startNanos;
             longestWaitEndNanos = endNanos;

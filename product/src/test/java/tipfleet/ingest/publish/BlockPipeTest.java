@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tipfleet.protocol.ledger.Hash;
 import tipfleet.storage.blockfile.RandomBlocks;
 import tipfleet.storage.blockjson.BlockJson;
@@ -51,6 +53,20 @@ class BlockPipeTest {
         read(bytes(0, 50), gap(900), bytes(50, 100), gap(900), rest(100), bytes(0, 50), gap(900), rest(50));
 
         assertThat(readUpToMillis).containsExactly(ON_ITS_WAY, ON_ITS_WAY, ON_ITS_WAY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1300, 1300", "60, -1"})
+    void onASlowPipeABuffersRestIsToldFromAHiccup(int longGap, long expected) throws Exception {
+        List<InputStream> pieces = new ArrayList<>(List.of(bytes(0, 100), gap(longGap)));
+        for (int at = 100; at < 170; at++) {
+            pieces.addAll(List.of(bytes(at, at + 1), gap(10)));
+        }
+        pieces.addAll(List.of(rest(170), bytes(0, 9), gap(30), rest(9)));
+
+        read(pieces.toArray(InputStream[]::new));
+
+        assertThat(readUpToMillis.getLast()).isEqualTo(expected);
     }
 
     private void read(InputStream... pieces) throws Exception {
